@@ -96,10 +96,15 @@ public final class RequestBuffer {
    * that caller's keys.
    */
   public void addForwardedWrite(
-      byte[] operation, String callerName, String idempotencyKey, WriteCallback callback) {
-    add(
+      byte[] operation, ForwardedCall call, String idempotencyKey, WriteCallback callback) {
+    var write =
         new WriteRequest(
-            table, operation.clone(), KeyIds.ofForwardedKey(callerName, idempotencyKey), callback));
+            table,
+            operation.clone(),
+            KeyIds.ofForwardedKey(call.callerName(), idempotencyKey),
+            callback);
+    write.setForwardedCall(call);
+    add(write);
   }
 
   public void addLookup(RowBuilder key, LookupCallback callback) {

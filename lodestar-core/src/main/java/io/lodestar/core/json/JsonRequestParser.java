@@ -13,6 +13,9 @@ import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.ComparisonParser;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
@@ -63,6 +66,7 @@ public final class JsonRequestParser {
   private final RowBuilder increments;
   private final List<Condition> conditions = new ArrayList<>();
   private final ByteWriter output = new ByteWriter();
+  private boolean truncatesTimestamps;
   private String lastExpression = "";
   private List<Comparison> lastComparisons = List.of();
 
@@ -70,6 +74,13 @@ public final class JsonRequestParser {
     this.schema = schema;
     row = new RowBuilder(schema);
     increments = new RowBuilder(schema);
+  }
+
+  /** Returns a parser that truncates timestamps to microseconds, as release 0.2.0 did. */
+  public static JsonRequestParser newTruncatingParser(Schema schema) {
+    var parser = new JsonRequestParser(schema);
+    parser.truncatesTimestamps = true;
+    return parser;
   }
 
   public Schema getSchema() {
@@ -280,8 +291,16 @@ public final class JsonRequestParser {
         checkArgument(key.contains(name), "column '%s' is not in the key %s", name, key);
       }
       parser.nextToken();
-      target.set(column, JsonValues.read(parser, schema.getColumn(column)));
+      target.set(column, readValue(parser, schema.getColumn(column)));
     }
+  }
+
+  private @Nullable Object readValue(JsonParser parser, Column column) throws IOException {
+    return truncatesTimestamps
+            && column.type().kind() == DataType.Kind.TIMESTAMP
+            && parser.currentToken() == JsonToken.VALUE_STRING
+        ? Values.convert(column, Values.parseLiteral(column, parser.getText()))
+        : JsonValues.read(parser, column);
   }
 
   /** Consecutive operations usually repeat their expression. */

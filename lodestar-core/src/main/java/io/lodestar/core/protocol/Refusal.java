@@ -27,7 +27,8 @@ public enum Refusal {
 
   /**
    * The session table or the disk is full, or the request had no credit. Retry after a backoff. The
-   * detail may be {@link #NEW_KEY_DETAIL}.
+   * detail may be {@link #NEW_KEY_DETAIL}, {@link #SMALL_WINDOW_DETAIL} or {@link
+   * #PROPORTIONAL_WINDOW_DETAIL}.
    */
   OVERLOADED(4),
 
@@ -64,6 +65,12 @@ public enum Refusal {
 
   /** The bucket has verified that the idempotency key of a refused run is new. */
   public static final long NEW_KEY_DETAIL = 1;
+
+  /** The session may have {@code Limits.SMALL_WINDOW_WRITE_COUNT} writes in progress. */
+  public static final long SMALL_WINDOW_DETAIL = 2;
+
+  /** The session may have {@code Limits.getProportionalWindow} writes in progress. */
+  public static final long PROPORTIONAL_WINDOW_DETAIL = 3;
 
   private static final Refusal[] BY_CODE = values();
 

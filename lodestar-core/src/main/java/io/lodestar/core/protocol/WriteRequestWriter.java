@@ -33,7 +33,8 @@ import io.lodestar.core.bytes.ByteWriter;
  * run whose fingerprint differs from its session's gets {@link Refusal#INVALID}. A key that lost
  * entries may have held gets {@link Refusal#OUTCOME_UNKNOWN}. So does an unknown key that may have
  * expired during its call, which began {@code ageMillis} before the transmission. {@code
- * sentMillis} is a lower bound of the time of that, by the node's monotonic clock.
+ * sentMillis} is a lower bound of the time of that, by the node's monotonic clock. With {@link
+ * WriteRun#REPETITION_ONLY_AGE}, an unknown key gets {@link Refusal#INVALID}.
  *
  * <p>Each write gets one result, unless its run is refused or its sequence is confirmed first. Both
  * echo {@code tag}, which the server does not interpret.

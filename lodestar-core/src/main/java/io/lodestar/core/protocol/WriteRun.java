@@ -25,6 +25,9 @@ public record WriteRun(
     byte[] frame,
     int operationsOffset,
     int operationsLength) {
+  /** The {@code ageMillis} of a write that may get a stored result, but must not be evaluated. */
+  public static final long REPETITION_ONLY_AGE = Long.MAX_VALUE;
+
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 2;
 
   /** Decodes the next run, or throws {@link MalformedDataException}. */

@@ -22,4 +22,15 @@ public final class Limits {
   public static final int SMALL_WINDOW_WRITE_COUNT = 32;
 
   private Limits() {}
+
+  /**
+   * Returns how many writes a session may have in progress while its bucket holds many results. A
+   * bulk writer soon has a full window, and a short-lived client leaves few results.
+   */
+  public static int getProportionalWindow(long confirmedWriteCount) {
+    return (int)
+        Math.max(
+            SMALL_WINDOW_WRITE_COUNT,
+            Math.min(MAX_UNCONFIRMED_WRITE_COUNT, confirmedWriteCount / 16));
+  }
 }

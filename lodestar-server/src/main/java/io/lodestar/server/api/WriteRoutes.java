@@ -4,12 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.server.api.JsonExchanges.await;
 import static io.lodestar.server.api.JsonExchanges.newResult;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.ForwardedCall;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Table;
 import io.lodestar.client.WriteCallback;
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.WriteStatus;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one write, or many independent ones. */
@@ -41,19 +44,12 @@ final class WriteRoutes {
     exchanges.serveBody(
         call,
         (body, _) -> {
-          ByteWriter operation =
-              table.applyWithSchema(
-                  schema -> new JsonRequestParser(schema).parseOperation(body, 0, body.length));
-          var callback = new WriteResponse(new CompletableFuture<>());
-          RequestBuffer buffer = table.newRequestBuffer();
-          if (key.isPresent()) {
-            buffer.addForwardedWrite(
-                operation.toByteArray(), call.getCaller().name(), key.get(), callback);
-          } else {
-            buffer.addWrite(operation, callback);
-          }
-          buffer.submit();
-          return await(callback.result());
+          ParsedWrites parsed =
+              parseWrites(
+                  table,
+                  key.isPresent(),
+                  parser -> List.of(parser.parseOperation(body, 0, body.length).toByteArray()));
+          return await(submitWrites(call, table, parsed, _ -> key).getFirst());
         });
   }
 
@@ -63,27 +59,69 @@ final class WriteRoutes {
         call,
         (body, _) -> {
           // All are parsed first, so that an error status still means that nothing was written.
-          List<byte[]> writes =
-              table.applyWithSchema(
-                  schema -> new JsonRequestParser(schema).parseOperations(body, MAX_WRITE_COUNT));
-          if (key.isPresent()) {
-            checkDistinctRows(table.getSchema(), writes);
+          ParsedWrites parsed =
+              parseWrites(
+                  table, key.isPresent(), parser -> parser.parseOperations(body, MAX_WRITE_COUNT));
+          if (key.isPresent() && parsed.error() == null) {
+            checkDistinctRows(table.getSchema(), parsed.writes());
           }
-          RequestBuffer buffer = table.newRequestBuffer();
-          List<CompletableFuture<Object>> results = new ArrayList<>();
-          for (byte[] write : writes) {
-            var callback = new WriteResponse(new CompletableFuture<>());
-            if (key.isPresent()) {
-              buffer.addForwardedWrite(
-                  write, call.getCaller().name(), key.get() + "\n" + results.size(), callback);
-            } else {
-              buffer.addWrite(write, 0, write.length, callback);
-            }
-            results.add(callback.result().exceptionally(WriteRoutes::describeFailure));
-          }
-          buffer.submit();
-          return Map.of("results", results.stream().map(JsonExchanges::await).toList());
+          return Map.of(
+              "results",
+              submitWrites(call, table, parsed, index -> key.map(text -> text + "\n" + index))
+                  .stream()
+                  .map(result -> await(result.exceptionally(WriteRoutes::describeFailure)))
+                  .toList());
         });
+  }
+
+  /** With an {@code error}, the writes are invalid, but release 0.2.0 may have applied them. */
+  private record ParsedWrites(List<byte[]> writes, @Nullable IllegalArgumentException error) {}
+
+  private static ParsedWrites parseWrites(
+      Table table, boolean hasKey, Function<JsonRequestParser, List<byte[]>> reader) {
+    try {
+      return new ParsedWrites(
+          table.applyWithSchema(schema -> reader.apply(new JsonRequestParser(schema))), null);
+    } catch (IllegalArgumentException e) {
+      if (!hasKey) {
+        throw e;
+      }
+      return new ParsedWrites(
+          reader.apply(JsonRequestParser.newTruncatingParser(table.getSchema())), e);
+    }
+  }
+
+  /** Throws the error of {@code parsed} if it has one and none of its writes is a repetition. */
+  private static List<CompletableFuture<Object>> submitWrites(
+      HttpCall call, Table table, ParsedWrites parsed, IntFunction<Optional<String>> keysByIndex) {
+    IllegalArgumentException error = parsed.error();
+    var forwarded =
+        new ForwardedCall(call.getCaller().name(), call.getMinArrivalNanos(), error != null);
+    RequestBuffer buffer = table.newRequestBuffer();
+    List<CompletableFuture<Object>> results = new ArrayList<>();
+    for (byte[] write : parsed.writes()) {
+      var callback = new WriteResponse(new CompletableFuture<>());
+      Optional<String> key = keysByIndex.apply(results.size());
+      if (key.isPresent()) {
+        buffer.addForwardedWrite(write, forwarded, key.get(), callback);
+      } else {
+        buffer.addWrite(write, 0, write.length, callback);
+      }
+      results.add(callback.result());
+    }
+    buffer.submit();
+    if (error != null && results.stream().allMatch(WriteRoutes::isRejectedAsInvalid)) {
+      throw error;
+    }
+    return results;
+  }
+
+  private static boolean isRejectedAsInvalid(CompletableFuture<Object> result) {
+    return await(
+        result.handle(
+            (_, failure) ->
+                failure instanceof LodestarException e
+                    && e.getCode() == ErrorCode.INVALID_ARGUMENT));
   }
 
   private static Optional<String> findIdempotencyKey(HttpCall call) {

@@ -554,13 +554,16 @@ public final class Bucket implements StateMachine {
 
   /**
    * Returns whether calls may have failed for lack of a leader. A recent entry shows that they did
-   * not.
+   * not, except just after a stall: a leader that stalled too may have logged it before it could
+   * restart the keys' ages.
    */
   private boolean followsOutage() {
     long entryAgeMicros =
         context.clock().readTime().micros() - state.getPosition().timestampMicros();
-    return context.loop().getNanoTime() - leaderlessSinceNanos >= MIN_OUTAGE_NANOS
-        && TimeUnit.MICROSECONDS.toNanos(Math.abs(entryAgeMicros)) >= MIN_OUTAGE_NANOS;
+    long entryAgeNanos = TimeUnit.MICROSECONDS.toNanos(Math.abs(entryAgeMicros));
+    long leaderlessNanos = context.loop().getNanoTime() - leaderlessSinceNanos;
+    return Math.min(leaderlessNanos, entryAgeNanos) >= MIN_OUTAGE_NANOS
+        || context.stalls().hasLongStallWithin(Math.max(entryAgeNanos, MIN_OUTAGE_NANOS));
   }
 
   private void proposeMissingFence() {

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
+import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
 public record BucketContext(
     EventLoop loop,
     ClusterClock clock,
+    StallDetector stalls,
     Wal wal,
     ShardIndex index,
     ChangelogListener listener,

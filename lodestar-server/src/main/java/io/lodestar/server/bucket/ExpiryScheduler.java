@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.concurrent.StallDetector;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ final class ExpiryScheduler {
   private static final long MIN_SESSION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
+  private final StallDetector stalls;
   private final long timeoutNanos;
   private final SessionTable table;
   private final SessionOverlay sessions;
@@ -26,7 +28,11 @@ final class ExpiryScheduler {
   private EventLoop.@Nullable Timer sessionTimer;
   private EventLoop.@Nullable Timer keyTimer;
 
+  /** The long stalls for which this leader has restarted the timeouts. */
+  private int handledStallCount;
+
   private boolean restartsKeyAges;
+  private boolean isKeyEntryPending;
   private boolean closed;
 
   /** {@code followsOutage} is true if repetitions may have failed for lack of a leader. */
@@ -43,11 +49,15 @@ final class ExpiryScheduler {
     this.sessions = sessions;
     this.entry = entry;
     this.proposer = proposer;
-    restartsKeyAges = followsOutage && !table.getKeys().isEmpty();
+    stalls = context.stalls();
+    handledStallCount = stalls.countLongStalls();
     if (table.mayLackSessions()) {
-      long elapsedNanos = followsOutage ? 0 : loop.getNanoTime() - table.getLossNanos();
+      long elapsedNanos = loop.getNanoTime() - table.getLossNanos();
       lostSessionTimer =
           loop.schedule(Math.max(0, timeoutNanos - elapsedNanos), this::expireLostSessions);
+    }
+    if (followsOutage) {
+      restartTimeouts();
     }
     scheduleTimers();
   }
@@ -57,6 +67,7 @@ final class ExpiryScheduler {
     if (closed) {
       return;
     }
+    var unused = handleNewStall();
     if (sessionTimer == null && !table.getSessions().isEmpty()) {
       long delayNanos = timeoutNanos - sessions.getMaxIdleNanos(loop.getNanoTime());
       sessionTimer =
@@ -78,6 +89,30 @@ final class ExpiryScheduler {
         .forEach(EventLoop.Timer::cancel);
   }
 
+  /** Restarts the timeouts if this leader has stalled since the last call, and returns whether. */
+  private boolean handleNewStall() {
+    int stallCount = stalls.countLongStalls();
+    if (stallCount == handledStallCount) {
+      return false;
+    }
+    handledStallCount = stallCount;
+    restartTimeouts();
+    return true;
+  }
+
+  /** Makes all keys, including lost ones, count as used now, since repetitions may have failed. */
+  private void restartTimeouts() {
+    restartsKeyAges = !table.getKeys().isEmpty();
+    if (keyTimer != null && !isKeyEntryPending) {
+      keyTimer.cancel();
+      keyTimer = loop.schedule(0, this::expireKeys);
+    }
+    if (lostSessionTimer != null) {
+      lostSessionTimer.cancel();
+      lostSessionTimer = loop.schedule(timeoutNanos, this::expireLostSessions);
+    }
+  }
+
   private void expireSessions() {
     long nowNanos = loop.getNanoTime();
     proposeExpiry(
@@ -90,13 +125,17 @@ final class ExpiryScheduler {
   }
 
   private void expireKeys() {
-    if (restartsKeyAges) {
+    isKeyEntryPending = true;
+    var unused = handleNewStall();
+    boolean logsRestart = restartsKeyAges;
+    restartsKeyAges = false;
+    if (logsRestart) {
       entry.addKeyAgeRestart();
     }
     proposeExpiry(
-        restartsKeyAges || sessions.getKeys().logExpiry(entry),
+        logsRestart || sessions.getKeys().logExpiry(entry),
         () -> {
-          restartsKeyAges = false;
+          isKeyEntryPending = false;
           keyTimer = null;
           scheduleTimers();
         });
@@ -112,6 +151,10 @@ final class ExpiryScheduler {
   }
 
   private void expireLostSessions() {
+    if (handleNewStall()) {
+      return;
+    }
+    lostSessionTimer = null;
     sessions.expireLostSessions(entry);
     proposer.seal(List.of());
   }

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's view of the idempotency keys: the committed table, and its own unanswered runs. */
@@ -31,6 +32,7 @@ final class KeyOverlay {
 
   private final SessionTable table;
   private final MemoryAccount memory;
+  private final Supplier<SessionLimits> limits;
   private final Long2ObjectOpenHashMap<PendingKey> pendingKeys = new Long2ObjectOpenHashMap<>(0);
   private final KeyExpiry expiry;
 
@@ -44,7 +46,9 @@ final class KeyOverlay {
   private boolean hasUndatedUse;
   private long loggedCommitIndex;
 
-  KeyOverlay(SessionTable table, MemoryAccount memory, KeyExpiry expiry) {
+  KeyOverlay(
+      SessionTable table, MemoryAccount memory, Supplier<SessionLimits> limits, KeyExpiry expiry) {
+    this.limits = limits;
     this.expiry = expiry;
     this.table = table;
     this.memory = memory;
@@ -212,12 +216,13 @@ final class KeyOverlay {
           "the bucket's idempotency keys take %d of at most %d bytes; they expire after session.timeout"
               .formatted(byteCount, KeyTable.MAX_BYTES));
     }
-    if (memory.isFull()) {
+    long walLimitBytes = limits.get().maxShardKeyBytes();
+    if (memory.isFull() || memory.getUsedBytes() >= walLimitBytes) {
       return new RunRefusal(
           Refusal.OVERLOADED,
           detail,
           "the shard's idempotency keys take %d of at most %d bytes; they expire after session.timeout"
-              .formatted(memory.getUsedBytes(), memory.getLimitBytes()));
+              .formatted(memory.getUsedBytes(), Math.min(walLimitBytes, memory.getLimitBytes())));
     }
     return null;
   }

@@ -71,6 +71,11 @@ final class Session {
     return messageBytes + (results == null ? 0 : results.length * BYTES_PER_RESULT);
   }
 
+  /** Returns whether the retained messages take more memory than {@code resultCount} results. */
+  boolean hasMessagesLargerThan(int resultCount) {
+    return messageBytes > resultCount * BYTES_PER_RESULT;
+  }
+
   long getLastActiveNanos() {
     return lastActiveNanos;
   }

@@ -66,7 +66,7 @@ final class SessionOverlay {
       KeyExpiry keyExpiry) {
     this.table = table;
     this.limits = limits;
-    keys = new KeyOverlay(table, keyMemory, keyExpiry);
+    keys = new KeyOverlay(table, keyMemory, limits, keyExpiry);
     mayLackSessions = table.mayLackSessions();
   }
 
@@ -115,16 +115,28 @@ final class SessionOverlay {
     if (run.firstSequence() > Math.max(nextSequence, run.confirmedSequence())) {
       return new RunRefusal(Refusal.SEQUENCE_GAP, "an earlier write of the session is missing");
     }
+    return checkWindow(run, nextSequence);
+  }
+
+  private @Nullable RunRefusal checkWindow(WriteRun run, long nextSequence) {
+    int limit = Limits.MAX_UNCONFIRMED_WRITE_COUNT;
+    long detail = 0;
+    long maxWindowBytes = limits.get().maxWindowBytes();
+    if (run.getEndSequence() > nextSequence && table.getResultBytes() >= maxWindowBytes) {
+      limit = Limits.getProportionalWindow(run.confirmedSequence());
+      detail = Refusal.PROPORTIONAL_WINDOW_DETAIL;
+      Session session = table.find(run.sessionId());
+      if (table.getResultBytes() >= 2 * maxWindowBytes
+          || (session != null && session.hasMessagesLargerThan(limit))) {
+        limit = Limits.SMALL_WINDOW_WRITE_COUNT;
+        detail = Refusal.SMALL_WINDOW_DETAIL;
+      }
+    }
     long unconfirmedCount = run.getEndSequence() - run.confirmedSequence();
-    // A client sends at most a small window after a refusal.
-    int limit =
-        run.getEndSequence() > nextSequence
-                && table.getResultBytes() >= limits.get().maxWindowBytes()
-            ? Limits.SMALL_WINDOW_WRITE_COUNT
-            : Limits.MAX_UNCONFIRMED_WRITE_COUNT;
     return unconfirmedCount > limit
         ? new RunRefusal(
             Refusal.OVERLOADED,
+            detail,
             "the session has %d unconfirmed writes; the limit is %d while the bucket's results take %d bytes"
                 .formatted(unconfirmedCount, limit, table.getResultBytes()))
         : null;
@@ -260,6 +272,9 @@ final class SessionOverlay {
   }
 
   private @Nullable RunRefusal checkUnknownKey(WriteRun run, long nowMicros) {
+    if (run.ageMillis() == WriteRun.REPETITION_ONLY_AGE) {
+      return new RunRefusal(Refusal.INVALID, "the idempotency key has no stored result");
+    }
     RunRefusal refusal = keys.getExpiry().checkTransitTime(run);
     // The write of an old call is not evaluated, and its key must be logged whatever the floor.
     return refusal != null

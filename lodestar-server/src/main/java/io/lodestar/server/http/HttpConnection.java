@@ -7,6 +7,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -16,10 +17,13 @@ import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLSession;
 
 /**
@@ -35,6 +39,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   private final Channel channel;
   private final ConnectionLimiter limiter;
   private final Duration timeout;
+  private final LongSupplier arrivalClock;
+
+  /** The earliest arrival time of each queued request. */
+  private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
 
   /** Guards {@link #messages} and {@link #inputEnded}. */
   private final ReentrantLock inputLock = new ReentrantLock();
@@ -44,7 +52,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   private boolean inputEnded;
   private long responseBytes;
 
-  HttpConnection(Channel channel, ConnectionLimiter limiter, Duration timeout) {
+  HttpConnection(
+      Channel channel, ConnectionLimiter limiter, Duration timeout, LongSupplier arrivalClock) {
+    this.arrivalClock = arrivalClock;
     this.channel = channel;
     this.limiter = limiter;
     this.timeout = timeout;
@@ -84,6 +94,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     } finally {
       limiter.endWait(channel);
     }
+  }
+
+  /** Returns the earliest time at which the request just read may have arrived. */
+  long takeArrivalNanos() {
+    return arrivalNanos.remove();
   }
 
   /** Returns once the socket has taken {@code message}. A failure closes the connection. */
@@ -133,6 +148,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
       if (inputEnded) {
         ReferenceCountUtil.release(message);
         return;
+      }
+      if (message instanceof HttpRequest) {
+        arrivalNanos.add(arrivalClock.getAsLong());
       }
       messages.add((HttpObject) message);
       if (messages.size() > MAX_QUEUED_COUNT) {

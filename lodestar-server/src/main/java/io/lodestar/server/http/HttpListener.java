@@ -1,23 +1,28 @@
 package io.lodestar.server.http;
 
+import com.google.common.collect.Streams;
+import io.lodestar.server.concurrent.StallDetector;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +51,8 @@ final class HttpListener implements AutoCloseable {
           new DefaultThreadFactory("http", /* daemon= */ true),
           NioIoHandler.newFactory());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<StallDetector> loopStalls =
+      Streams.stream(loops).map(HttpListener::startStallDetector).toList();
   private final @Nullable SslContext tls;
   private final ConnectionLimiter limiter;
   private final Duration clientTimeout;
@@ -71,7 +78,7 @@ final class HttpListener implements AutoCloseable {
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loops)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory((ChannelFactory<ServerChannel>) DrainingServerChannel::new)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             // A client may close its output after the request, and still read the response.
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
@@ -99,8 +106,14 @@ final class HttpListener implements AutoCloseable {
     return port;
   }
 
+  /** Returns once the port is closed and the limiter counts every accepted connection. */
   void stopAccepting() {
-    var unused = serverChannel.close().awaitUninterruptibly();
+    // The socket of a registered channel would stay open until its selector's next call.
+    var unused = serverChannel.deregister().awaitUninterruptibly();
+    unused = serverChannel.close().awaitUninterruptibly();
+    for (EventExecutor loop : loops) {
+      var _ = loop.submit(() -> {}).awaitUninterruptibly();
+    }
   }
 
   /** Closes the connections first, so that no interrupted handler can complete its response. */
@@ -108,6 +121,21 @@ final class HttpListener implements AutoCloseable {
   public void close() {
     var unused = loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     executor.shutdownNow();
+  }
+
+  private static StallDetector startStallDetector(EventExecutor loop) {
+    var stalls = new StallDetector(System::nanoTime);
+    var unused =
+        loop.scheduleWithFixedDelay(
+            stalls::recordTick, 0, StallDetector.TICK_NANOS, TimeUnit.NANOSECONDS);
+    return stalls;
+  }
+
+  /** Dates the input that is read now. Every loop counts, since another may have accepted it. */
+  private long getMinArrivalNanos() {
+    long nowNanos = System.nanoTime();
+    return nowNanos
+        - loopStalls.stream().mapToLong(StallDetector::getRecentStallNanos).max().orElseThrow();
   }
 
   private void acceptChannel(SocketChannel channel) {
@@ -121,7 +149,7 @@ final class HttpListener implements AutoCloseable {
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_READ_BYTES),
             byteCount -> limiter.addHeadBytes(channel, byteCount));
-    var connection = new HttpConnection(channel, limiter, clientTimeout);
+    var connection = new HttpConnection(channel, limiter, clientTimeout, this::getMinArrivalNanos);
     channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
     executor.execute(() -> serveConnection(connection, decoder));
   }

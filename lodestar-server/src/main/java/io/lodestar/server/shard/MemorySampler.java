@@ -23,7 +23,8 @@ final class MemorySampler {
   private final MemoryBudget budget;
   private final MemoryAccount logIndexes;
   private final MemoryAccount sessions;
-  private SessionLimits sessionLimits = SessionLimits.MAX;
+  private final long maxWalBytes;
+  private SessionLimits sessionLimits;
   private EventLoop.Timer timer;
 
   MemorySampler(
@@ -31,7 +32,10 @@ final class MemorySampler {
       ShardIndex index,
       Collection<Bucket> buckets,
       MemoryBudget budget,
-      int shardCount) {
+      int shardCount,
+      long maxWalBytes) {
+    this.maxWalBytes = maxWalBytes;
+    sessionLimits = SessionLimits.MAX.limitToWal(maxWalBytes, 0, 0);
     this.loop = loop;
     this.index = index;
     this.buckets = buckets;
@@ -64,7 +68,9 @@ final class MemorySampler {
     logIndexes.acquire(logIndexBytes - logIndexes.getUsedBytes());
     sessions.acquire(sessionBytes - sessions.getUsedBytes());
     budget.updateLimits();
-    sessionLimits = SessionLimits.computeShare(sessions, buckets.size());
+    sessionLimits =
+        SessionLimits.computeShare(sessions, buckets.size())
+            .limitToWal(maxWalBytes, sessionBytes, buckets.size());
     index.evictExcessRows();
   }
 }

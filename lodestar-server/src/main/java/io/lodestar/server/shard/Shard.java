@@ -30,6 +30,7 @@ import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.KeyStore;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
+import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.server.controller.RaftPlacements;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.TableWatermark;
@@ -73,6 +74,8 @@ public final class Shard {
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
   private final MemorySampler memorySampler;
+  private final StallDetector stalls;
+  private EventLoop.Timer stallTimer;
   private long metadataVersion = -1;
   private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
@@ -104,12 +107,17 @@ public final class Shard {
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     MemoryBudget memory = options.memory();
-    memorySampler = new MemorySampler(loop, index, buckets.values(), memory, self.shardCount());
+    stalls = new StallDetector(loop::getNanoTime);
+    stallTimer = loop.schedule(StallDetector.TICK_NANOS, this::tickStallDetector);
+    memorySampler =
+        new MemorySampler(
+            loop, index, buckets.values(), memory, self.shardCount(), options.maxWalBytes());
 
     context =
         new BucketContext(
             loop,
             clock,
+            stalls,
             wal,
             index,
             listeners,
@@ -279,6 +287,7 @@ public final class Shard {
     closed = true;
     retention.close();
     memorySampler.close();
+    stallTimer.cancel();
     List.copyOf(buckets.values()).forEach(Bucket::close);
     buckets.clear();
     host.close();
@@ -414,5 +423,10 @@ public final class Shard {
             ? metadata.findPlacement(groupId)
             : null;
     return placement != null && placement.isHostedBy(self.id());
+  }
+
+  private void tickStallDetector() {
+    stalls.recordTick();
+    stallTimer = loop.schedule(StallDetector.TICK_NANOS, this::tickStallDetector);
   }
 }

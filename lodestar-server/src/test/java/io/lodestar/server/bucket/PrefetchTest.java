@@ -15,6 +15,7 @@ import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.clock.ClusterClock;
+import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.BucketIndex.ProbeResult;
@@ -63,6 +64,7 @@ class PrefetchTest {
         new BucketContext(
             loop,
             new ClusterClock(loop),
+            new StallDetector(loop::getNanoTime),
             createStub(Wal.class),
             createStub(ShardIndex.class),
             createStub(ChangelogListener.class),

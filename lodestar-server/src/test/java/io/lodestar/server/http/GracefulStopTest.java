@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.netty.channel.Channel;
 import java.net.Socket;
 import java.time.Duration;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class GracefulStopTest {
   @Test
-  @ExpectedFailure(bug = "graceful-stop-resets-connections", symptom = "Connection reset")
   void answersRequestInTheAcceptQueue() throws Exception {
     var pauseStart = new CompletableFuture<Boolean>();
     var pauseEnd = new CompletableFuture<Boolean>();

@@ -3,6 +3,7 @@ package io.lodestar.client.internal.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.ErrorCode;
+import io.lodestar.client.ForwardedCall;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.CreditRequest;
@@ -10,6 +11,7 @@ import io.lodestar.core.protocol.KeyIds;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRequestWriter;
+import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
 import java.util.ArrayList;
@@ -30,6 +32,11 @@ final class WriteQueue extends BucketQueue {
 
   /** Holds fewer writes than {@link Limits#SMALL_WINDOW_WRITE_COUNT}. */
   private static final int MIN_WINDOW_BYTES = 4 << 10;
+
+  /**
+   * After this many ticks with writes, the queue tries whether the bucket still limits its window.
+   */
+  private static final int WINDOW_LIMIT_TICK_COUNT = 50;
 
   private static final int STALL_TICK_COUNT = 50;
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -64,6 +71,7 @@ final class WriteQueue extends BucketQueue {
 
   private final long fingerprint;
   private final long scopedKeyId;
+  private final boolean isRepetitionOnly;
   private long sessionId;
   private long sessionStamp;
 
@@ -88,6 +96,13 @@ final class WriteQueue extends BucketQueue {
   private int inFlightBytes;
   private int stalledTickCount;
 
+  /**
+   * The detail of the refusal that limits the window for {@link #windowLimitTickCount} more ticks.
+   */
+  private long windowLimitDetail;
+
+  private int windowLimitTickCount;
+
   WriteQueue(Dispatcher dispatcher, long id, WriteRequest first) {
     super(dispatcher, first.table, first.bucket);
     this.id = id;
@@ -98,7 +113,9 @@ final class WriteQueue extends BucketQueue {
     scopedKeyId = key == null ? KeyIds.DERIVED : key.scopedId();
     sessionStamp = dispatcher.getLoop().getCurrentTimeMicros();
     stampNanos = dispatcher.getLoop().getNanoTime();
-    callStartNanos = getSubmissionNanos(first);
+    ForwardedCall call = first.forwardedCall;
+    callStartNanos = call == null ? getSubmissionNanos(first) : call.startNanos();
+    isRepetitionOnly = call != null && call.isRepetitionOnly();
   }
 
   void add(WriteRequest write) {
@@ -131,7 +148,8 @@ final class WriteQueue extends BucketQueue {
 
   @Override
   boolean canSend() {
-    return confirmationDue || (sendSequence < tailSequence && inFlightBytes < windowBytes);
+    return confirmationDue
+        || (sendSequence < tailSequence && inFlightBytes < windowBytes && !isAtWindowLimit());
   }
 
   @Override
@@ -187,7 +205,9 @@ final class WriteQueue extends BucketQueue {
         sessionStamp,
         fingerprint,
         scopedKeyId,
-        TimeUnit.NANOSECONDS.toMillis(transmissionNanos - callStartNanos) + 1,
+        isRepetitionOnly
+            ? WriteRun.REPETITION_ONLY_AGE
+            : TimeUnit.NANOSECONDS.toMillis(transmissionNanos - callStartNanos) + 1,
         target.getMinNodeMillis(),
         headSequence,
         firstSequence,
@@ -252,6 +272,12 @@ final class WriteQueue extends BucketQueue {
 
         callStartNanos = transmissionNanos;
       }
+      if (refusal == Refusal.OVERLOADED
+          && (detail == Refusal.SMALL_WINDOW_DETAIL
+              || detail == Refusal.PROPORTIONAL_WINDOW_DETAIL)) {
+        windowLimitDetail = detail;
+        windowLimitTickCount = WINDOW_LIMIT_TICK_COUNT;
+      }
       handleRefusal(source, refusal, detail, message);
     } else if (endSequence >= sendSequence) {
       replaceSession(detail);
@@ -272,6 +298,7 @@ final class WriteQueue extends BucketQueue {
 
   @Override
   void tick(long nowNanos) {
+    windowLimitTickCount = Math.max(0, windowLimitTickCount - 1);
     long endSequence = Math.min(lastTickSequence, tailSequence);
     for (long sequence = Math.max(headSequence, detachedSequence);
         sequence < endSequence;
@@ -323,6 +350,14 @@ final class WriteQueue extends BucketQueue {
       confirmationDue = true;
       requestSend();
     }
+  }
+
+  private boolean isAtWindowLimit() {
+    return windowLimitTickCount > 0
+        && sendSequence - headSequence
+            >= (windowLimitDetail == Refusal.SMALL_WINDOW_DETAIL
+                ? Limits.SMALL_WINDOW_WRITE_COUNT
+                : Limits.getProportionalWindow(headSequence));
   }
 
   /** A few results without messages cost the bucket less than another log entry. */

@@ -3,6 +3,7 @@ package io.lodestar.client.internal.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.ErrorCode;
+import io.lodestar.client.ForwardedCall;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.WriteCallback;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteRequest extends Request {
   final @Nullable KeyIds idempotencyKey;
   final long fingerprint;
+  @Nullable ForwardedCall forwardedCall;
   private final WriteCallback callback;
 
   /** Holds the operation at {@link #offset}. If it is null, {@link #operation} does. */
@@ -68,6 +70,10 @@ public final class WriteRequest extends Request {
     this.batch = batch;
     this.offset = offset;
     batch.retain();
+  }
+
+  public void setForwardedCall(ForwardedCall call) {
+    forwardedCall = call;
   }
 
   /** Appends the operation with its length. */

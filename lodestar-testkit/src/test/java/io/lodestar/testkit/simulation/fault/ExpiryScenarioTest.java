@@ -1,25 +1,18 @@
 package io.lodestar.testkit.simulation.fault;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Field;
-import io.lodestar.client.LodestarException;
 import io.lodestar.client.NumericField;
 import io.lodestar.client.OutcomeUnknownException;
-import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
-import io.lodestar.client.WriteCallback;
 import io.lodestar.client.WriteResult;
-import io.lodestar.core.json.JsonRequestParser;
-import io.lodestar.core.protocol.WriteStatus;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -27,7 +20,6 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -161,7 +153,6 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "session-results-fill-small-wal", symptom = "wal\\.max-size")
   void resultsOfKilledClientsDoNotFillSmallWal() {
     settings = Map.of("wal.max-size", "256KiB", "wal.retained-size", "0");
     startCluster(1);
@@ -172,9 +163,6 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "paused-majority-expires-keys",
-      symptom = "repetition after the pause.*offset=0.*but was.*offset=1")
   void repetitionThatFailsWhileMajorityIsPausedKeepsItsKey() {
     startCluster(3);
     WriteResult original = increment("key");
@@ -195,10 +183,27 @@ class ExpiryScenarioTest {
     assertThat(increment("key")).as("repetition after the pause").isEqualTo(original);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void repetitionThatFailsWhileAllNodesArePausedKeepsItsKey(int nodeCount) {
+    startCluster(nodeCount);
+    WriteResult original = increment("key");
+    cluster.getNodes().forEach(node -> node.getProcess().pause());
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
+    }
+    cluster
+        .getNodes()
+        .forEach(node -> simulation.getNetwork().resetConnections(node.getHostName(), 1));
+    cluster.getNodes().forEach(node -> node.getProcess().resume());
+    runSeconds(20);
+
+    assertThat(increment("key")).isEqualTo(original);
+    runSeconds(70);
+    assertThat(increment("key")).as("the result after the expiry").isNotEqualTo(original);
+  }
+
   @Test
-  @ExpectedFailure(
-      bug = "small-window-fails-bulk-writes",
-      symptom = "writes after clients were killed.*timed out")
   void resultsOfKilledClientsDoNotFailBulkWrites() {
     settings = Map.of("memory.budget", "1MiB");
     startCluster(1);
@@ -212,77 +217,21 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "delayed-http-repetition-applies-twice",
-      symptom = "offset of the repetition.*OptionalLong\\[1\\]")
-  void repetitionThroughPausedGatewayDoesNotApplyTwice() {
-    startCluster(3);
-    String json = "{\"op\": \"update\", \"key\": {\"id\": 1}, \"add\": {\"total\": 1}}";
-    OptionalLong original = forwardWrite(table, json);
-    runSeconds(55);
-    // The repetition arrives now, and the gateway reads it after the pause.
-    client.process().pause();
-    runSeconds(20);
-    client.process().resume();
-
-    assertThat(forwardWrite(table, json))
-        .as("offset of the repetition")
-        .isIn(original, OptionalLong.empty());
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "upgrade-rejects-applied-repetition",
-      symptom = "123456789Z, which is more precise than microseconds")
-  void repetitionOfWriteWithTruncatedTimestampIsNotRejected() {
+  void idempotencyKeysDoNotFillSmallWal() {
+    settings = Map.of("wal.max-size", "256KiB", "wal.retained-size", "0");
     startCluster(1);
-    TableSpec spec =
-        TableSpec.of("events", ID, Field.ofTimestamp("created"))
-            .withPrimaryKey(ID)
-            .withBucketCount(1)
-            .withReplicaCount(1);
-    Table events = await(client.client().createTableAsync(spec));
-    String json =
-        """
-        {"op": "update", "key": {"id": 1}, "set": {"created": "2026-01-01T00:00:00.123456789Z"}}
-        """;
-    // Release 0.2.0 truncated the timestamp to microseconds.
-    OptionalLong original = forwardWrite(events, json.replace("789Z", "Z"));
+    assertThatThrownBy(
+            () -> {
+              for (int first = 0; first < 20_000; first += 200) {
+                IntStream.range(first, first + 200)
+                    .mapToObj(index -> table.writeAsync(INCREMENT, "key" + index))
+                    .toList()
+                    .forEach(this::await);
+              }
+            })
+        .hasStackTraceContaining("idempotency keys take");
 
-    assertThat(forwardWrite(events, json)).isIn(original, OptionalLong.empty());
-  }
-
-  /**
-   * Submits {@code json} with an idempotency key, as the HTTP gateway does. Returns the offset, or
-   * an empty value for an unknown outcome.
-   */
-  private OptionalLong forwardWrite(Table target, String json) {
-    byte[] body = json.getBytes(UTF_8);
-    var result = new CompletableFuture<OptionalLong>();
-    RequestBuffer buffer = target.newRequestBuffer();
-    buffer.addForwardedWrite(
-        new JsonRequestParser(target.getSchema())
-            .parseOperation(body, 0, body.length)
-            .toByteArray(),
-        "caller",
-        "key",
-        new WriteCallback() {
-          @Override
-          public void onResult(WriteStatus status, int bucket, long offset) {
-            result.complete(OptionalLong.of(offset));
-          }
-
-          @Override
-          public void onFailure(LodestarException failure) {
-            if (failure instanceof OutcomeUnknownException) {
-              result.complete(OptionalLong.empty());
-            } else {
-              result.completeExceptionally(failure);
-            }
-          }
-        });
-    buffer.submit();
-    return await(result);
+    assertThat(await(table.writeAsync(INCREMENT)).isApplied()).isTrue();
   }
 
   private void writeBurstsAndKillClients() {

@@ -1,0 +1,115 @@
+package io.lodestar.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.launcher.ProcessCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Repetitions of HTTP writes with an idempotency key. */
+@Timeout(300)
+class HttpRepetitionIT {
+  private static final String INCREMENT =
+      "{\"op\":\"update\",\"key\":{\"id\":1},\"add\":{\"total\":1}}";
+
+  @TempDir Path directory;
+  private ProcessCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void repetitionThroughPausedGatewayDoesNotApplyTwice() throws Exception {
+    startCluster(3, "1s");
+    try (Socket socket = connectToNode(3)) {
+      socket.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+      cluster.pauseNode(3);
+      assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      sendRequest(socket, "write", "key", INCREMENT);
+      // A later key shows the expiry. Each poll renews it, so the interval exceeds its retention.
+      while (postWrite("write", "later", INCREMENT).contains("\"offset\":1")) {
+        Thread.sleep(Duration.ofSeconds(6));
+      }
+      cluster.resumeNode(3);
+
+      assertThat(readResponse(socket)).containsPattern("HTTP/1.1 50[34]");
+    }
+  }
+
+  @Test
+  void timestampWithNanosecondsIsRejectedUnlessItRepeatsTruncatedWrite() throws Exception {
+    startCluster(1, "10m");
+    String write =
+        "{\"op\":\"update\",\"key\":{\"id\":2},\"set\":{\"created\":\"2026-01-01T00:00:00.123456789Z\"}}";
+    checkTruncatedRepetition("write", write, 0);
+    checkTruncatedRepetition("multi-write", "[" + write + "," + INCREMENT + "]", 2);
+  }
+
+  private void checkTruncatedRepetition(String action, String body, int lastOffset)
+      throws IOException {
+    String expectedOffset = "\"offset\":" + lastOffset;
+    assertThat(postWrite(action, "key", body))
+        .contains("HTTP/1.1 400", "more precise than microseconds");
+    // Release 0.2.0 truncated the timestamp to microseconds.
+    assertThat(postWrite(action, "key", body.replace("789Z", "Z"))).contains(expectedOffset);
+    assertThat(postWrite(action, "key", body)).contains(expectedOffset).doesNotContain("error");
+  }
+
+  private void startCluster(int nodeCount, String sessionTimeout) {
+    cluster =
+        ProcessCluster.start(
+            directory,
+            ProcessCluster.createTestSpec(nodeCount)
+                .withSetting("session.timeout", sessionTimeout));
+    var config = ClientConfig.of(cluster.getServers()).withRequestTimeout(Duration.ofMinutes(2));
+    try (Lodestar client = Lodestar.connectToCluster(config)) {
+      // The lookup waits for the first leader.
+      var unused =
+          client
+              .createTable(
+                  TableSpec.of("items", Schema.parse("id INT, total INT, created TIMESTAMP", "id"))
+                      .withBucketCount(1)
+                      .withReplicaCount(nodeCount))
+              .lookupRow(Row.of("id", 1));
+    }
+  }
+
+  private Socket connectToNode(int nodeId) throws IOException {
+    var address = cluster.getNode(nodeId).getHttpAddress();
+    return new Socket(address.host(), address.port());
+  }
+
+  private String postWrite(String action, String key, String body) throws IOException {
+    try (Socket socket = connectToNode(1)) {
+      sendRequest(socket, action, key, body);
+      return readResponse(socket);
+    }
+  }
+
+  private static void sendRequest(Socket socket, String action, String key, String body)
+      throws IOException {
+    String request =
+        "POST /v1/tables/items/%s HTTP/1.1\r\nConnection: close\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(action, key, body.length(), body);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+  }
+
+  private static String readResponse(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+}
