@@ -11,7 +11,7 @@ Found by the developers, who had documented it as a limit.
 **Partial fix.** A node lists tables only after the controller has confirmed its metadata; otherwise the client asks another. Flink's catalog opens a table instead of listing all, so it still plans without a controller.
 
 **What remains.** The node cannot know of the drop. A history call would have to ask the controller or a leader, but cold reads are promised without the one, and `table buckets` must work
-without both. They return only the history of the handle's own table, never that of a later one with its name.
+without both. With its client, the node sees the same as in an outage of the controller and of the leaders, in which it must answer. Asking the other nodes first would help only a client that reaches them, and would delay every cold read in such an outage. They return only the history of the handle's own table, never that of a later one with its name.
 
 **Tests.** `DropScenarioTest.listThroughOutdatedNodeLacksTheDroppedTable` failed before the fix. `outdatedNodeRefusesTheHistoryOfADroppedTable` is the expected failure.
 

@@ -1,11 +1,14 @@
 # Repeated keys expire while a majority is paused
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) of sessions and idempotency keys found it. With `session.timeout=60s`, two of three nodes were paused for 74 s while keyed writes were repeated and failed. The two resumed while the third restarted. In five runs, 5 to 36 of 100 writes then applied twice.
 
-The cause, from reading the code: `Bucket` sets `leaderlessSinceNanos` when it notices the loss of its leader. A paused node notices it on resuming, so `followsOutage` is false although its keys have aged. A fix could measure from the last contact with a leader.
+**Cause.** A paused replica noticed the loss of its leader only on resuming, so it saw no outage although its keys had aged. A paused leader had the same fault: it expired the keys as soon as it resumed.
 
-Set `session.timeout` above the longest outage.
+**Fix.** Each shard detects from a late timer that it has not run for 10 s. All keys, and those of a declared loss, then count as used: at once where it leads, and otherwise when it is elected before a later entry or within 20 s.
+The last contact with a leader would be no evidence, because a resumed node reads old heartbeats from its sockets.
 
-`ExpiryScenarioTest.repetitionThatFailsWhileMajorityIsPausedKeepsItsKey` is expected to fail.
+**Tests.** `ExpiryScenarioTest.repetitionThatFailsWhileMajorityIsPausedKeepsItsKey` and `repetitionThatFailsWhileAllNodesArePausedKeepsItsKey`.
+
+**Cost.** After such a stall, keys stay up to twice as long.

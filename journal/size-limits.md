@@ -35,8 +35,7 @@ Once, three real nodes with 1 GiB each took 20,000 keyed writes to a table with 
 
 - The controller's parts add up to over 200 MiB only with all of them at their maxima and dozens of restores of 65,536 buckets. A replica then
   logs an error and keeps its log, instead of throwing.
-- `node.getReport` [exceeds 32 MiB](bug-node-report-exceeds-frame.md) for a node that leads over about 350,000 buckets, which fails only that call.
-  The lists of [tables](bug-table-list-exceeds-frame.md) and [readers](bug-reader-listing-exhausts-heap.md) now have pages.
+- A [node's report](bug-node-report-exceeds-frame.md) and the lists of [tables](bug-table-list-exceeds-frame.md) and [readers](bug-reader-listing-exhausts-heap.md) now have pages.
 - A snapshot counts against `wal.max-size`. With 512 KiB, the results of killed clients [filled the WAL](bug-session-results-fill-small-wal.md), and writes were refused.
 
 ## Exceptions
