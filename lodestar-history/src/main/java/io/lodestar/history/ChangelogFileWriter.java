@@ -12,7 +12,6 @@ import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.BucketChunks;
 import io.lodestar.history.plan.RangeIndex;
-import io.lodestar.parquet.BucketRange;
 import io.lodestar.parquet.ChangeSink;
 import io.lodestar.parquet.ChangelogCopier;
 import io.lodestar.parquet.ChangelogReader;
@@ -113,16 +112,7 @@ public final class ChangelogFileWriter implements AutoCloseable {
   public ChangelogFile finish() throws IOException {
     FileSummary summary = writer.finish();
     output.close();
-    List<FileRange> ranges = new ArrayList<>();
-    for (BucketRange range : summary.ranges()) {
-      ranges.add(
-          new FileRange(
-              range.bucket(),
-              range.startOffset(),
-              range.endOffset(),
-              range.minTimestampMicros(),
-              range.maxTimestampMicros()));
-    }
+    List<FileRange> ranges = summary.ranges().stream().map(FileRange::of).toList();
     var file = new ChangelogFile(name, summary.length(), 0, ranges);
     checkState(
         file.countChanges() == summary.rowCount(),

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Derives the bases and earliest offsets of a commit from its parent's. */
 final class BaseEditor {
@@ -98,6 +99,10 @@ final class BaseEditor {
         (bucket, endOffset) -> {
           List<Base> bases = readBases(bucket);
           bases.removeIf(base -> base.endOffset() < endOffset);
+          if (bases.isEmpty()) {
+            // The repair of a lost page has dropped the base.
+            return;
+          }
           Base oldest = bases.getFirst();
           // If the base has been pruned, its successor is not verified.
           if (oldest.endOffset() == endOffset
@@ -117,6 +122,34 @@ final class BaseEditor {
       int bucket = number * BasePage.BUCKET_COUNT;
       edits.put(bucket, readBases(bucket));
     }
+    writePages(edits, true);
+  }
+
+  /** A bucket whose bases are dropped is due for a new one at once. */
+  void repairPages(HistoryUpdate.RepairMetadata repair) {
+    SortedMap<Integer, List<Base>> edits = new TreeMap<>();
+    pages.forEach(
+        (number, page) -> {
+          int firstBucket = number * BasePage.BUCKET_COUNT;
+          List<Base> remainingBases = repair.basesByPage().get(page.name());
+          if (remainingBases != null) {
+            int endBucket = firstBucket + BasePage.BUCKET_COUNT;
+            for (int bucket = firstBucket; bucket < endBucket; bucket++) {
+              List<Base> bases = new BasePage(remainingBases).getBases(bucket);
+              edits.put(bucket, bases);
+              if (bucket < summaries.size()) {
+                summaries.set(
+                    bucket,
+                    bases.isEmpty() ? BaseSummary.createEmpty(0) : summarizeBases(bases, 0));
+              }
+            }
+          } else if (Stream.of(page.manifest(), page.allBasesManifest())
+              .anyMatch(
+                  manifest ->
+                      manifest != null && repair.damagedNames().contains(manifest.name()))) {
+            edits.put(firstBucket, readBases(firstBucket));
+          }
+        });
     writePages(edits, true);
   }
 

@@ -6,6 +6,7 @@ import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.iceberg.IcebergWriter;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.IcebergState;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
@@ -86,8 +87,14 @@ public record Commit(String headName, Head head) {
             yield DataOperations.DELETE;
           }
           case HistoryUpdate.RelocateIceberg _ -> {
-            segments.rewriteManifests();
+            segments.rewriteManifests(_ -> true);
             bases.rewritePages();
+            yield DataOperations.REPLACE;
+          }
+          case HistoryUpdate.RepairMetadata repair -> {
+            repair.segments().forEach(segments::repairSegments);
+            segments.rewriteManifests(repair.damagedNames()::contains);
+            bases.repairPages(repair);
             yield DataOperations.REPLACE;
           }
           case HistoryUpdate.StartEpochs start -> {
@@ -110,10 +117,20 @@ public record Commit(String headName, Head head) {
             parent.basesTable(),
             epochs,
             segments.getCompactions());
-    CommitInvariants.checkSuccessor(parent, draft);
+    CommitInvariants.checkSuccessor(
+        parent, draft, /* mayDropBases= */ update instanceof HistoryUpdate.RepairMetadata);
     // The earlier snapshots name the old location.
     Head previous =
         update instanceof HistoryUpdate.RelocateIceberg ? Head.createEmpty(table, 0) : parent;
+    if (update instanceof HistoryUpdate.RepairMetadata && !parent.needsIcebergUpgrade()) {
+      // Each table differs from an empty one, and so gets a new manifest list.
+      previous =
+          Head.createEmpty(table, 0)
+              .withIcebergTables(
+                  new IcebergState(null, parent.changelogTable().snapshots()),
+                  new IcebergState(null, parent.snapshotTable().snapshots()),
+                  new IcebergState(null, parent.basesTable().snapshots()));
+    }
     Head head =
         draft.withIcebergTables(
             iceberg.writeTable(

@@ -9,7 +9,7 @@ import io.lodestar.history.metadata.Head;
 final class CommitInvariants {
   private CommitInvariants() {}
 
-  static void checkSuccessor(Head parent, Head head) {
+  static void checkSuccessor(Head parent, Head head, boolean mayDropBases) {
     long addedCount = 0;
     long retainedCount = 0;
     for (int bucket = 0; bucket < head.table().bucketCount(); bucket++) {
@@ -34,7 +34,7 @@ final class CommitInvariants {
           head,
           bucket,
           "previous base offset",
-          parent.baseSummaries().get(bucket).endOffset(),
+          mayDropBases ? 0 : parent.baseSummaries().get(bucket).endOffset(),
           "base offset",
           base.endOffset());
       checkOrder(head, bucket, "base offset", base.endOffset(), "tiered offset", tieredOffset);

@@ -8,6 +8,7 @@ import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 
@@ -28,6 +29,9 @@ public sealed interface HistoryUpdate {
       case AppendSegment append -> getFileLengths(append.files());
       case ReplaceSegments replace -> getFileLengths(replace.files());
       case ReplaceFile replace -> getFileLengths(replace.files());
+      case RepairMetadata repair ->
+          getFileLengths(
+              repair.segments().stream().flatMap(segment -> segment.files().stream()).toList());
       case AddBases add -> getBaseFileLengths(add.bases());
       case ReplaceBases replace -> getBaseFileLengths(replace.bases());
       case RelocateIceberg _,
@@ -72,6 +76,16 @@ public sealed interface HistoryUpdate {
 
   /** Rewrites the Iceberg tables, whose locations are absolute, after the blob store has moved. */
   record RelocateIceberg() implements HistoryUpdate {}
+
+  /**
+   * Replaces lost metadata, and writes new manifest lists and {@code metadata.json} files.
+   *
+   * @param damagedNames the manifests among these are derived again
+   * @param basesByPage the bases that remain of each lost page, by its name
+   */
+  record RepairMetadata(
+      Set<String> damagedNames, List<SegmentRepair> segments, Map<String, List<Base>> basesByPage)
+      implements HistoryUpdate {}
 
   /** Records where new epochs start, by bucket. */
   record StartEpochs(SortedMap<Integer, EpochHistory.Start> starts) implements HistoryUpdate {}

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Derives the segments and compactions of a commit from its parent's. */
@@ -88,11 +89,32 @@ final class SegmentEditor {
   }
 
   /** The indexes keep their names, by which compactions find their segments. */
-  void rewriteManifests() {
+  void rewriteManifests(Predicate<String> isSelected) {
     segments.replaceAll(
         segment ->
-            segment.withManifest(
-                iceberg.writeChangelogManifest(store.readIndex(segment).getFiles())));
+            isSelected.test(segment.manifest().name())
+                ? segment.withManifest(
+                    iceberg.writeChangelogManifest(store.readIndex(segment).getFiles()))
+                : segment);
+  }
+
+  void repairSegments(SegmentRepair repair) {
+    List<String> lostIndexes = listIndexes(repair.segments());
+    int start = findStart(repair.segments());
+    if (start < 0) {
+      throw new CommitConflictException(lostIndexes + " are no longer in the head");
+    }
+    compactions.removeIf(
+        compaction -> !Collections.disjoint(listIndexes(compaction.segments()), lostIndexes));
+    segments.subList(start, start + lostIndexes.size()).clear();
+    if (!repair.files().isEmpty()) {
+      segments.add(
+          start,
+          writeSegment(
+              assignSequence(repair.files()),
+              repair.computeEnd(),
+              Attributes.of(repair.segments().getLast())));
+    }
   }
 
   void abortCompaction(Compaction aborted) {

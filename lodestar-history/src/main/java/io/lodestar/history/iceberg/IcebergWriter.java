@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the Iceberg (format version 2) objects of one commit. They are derived from the range
- * index and the base pages, and are never read back.
+ * index and the base pages.
  */
 public final class IcebergWriter {
   static final int FORMAT_VERSION = 2;
@@ -71,7 +71,7 @@ public final class IcebergWriter {
    * A data file. Engines answer {@code min} and {@code max} from the bounds, by field id, so each
    * must be a value that the file holds.
    */
-  private record Entry(
+  record Entry(
       String name,
       long length,
       long rowCount,
@@ -98,6 +98,11 @@ public final class IcebergWriter {
 
   /** Returns null if {@code bases} have no files. */
   public @Nullable Manifest writeBaseManifest(TableKind kind, List<Base> bases) {
+    List<Entry> entries = createEntries(kind, bases);
+    return entries.isEmpty() ? null : writeManifest(kind, entries);
+  }
+
+  static List<Entry> createEntries(TableKind kind, List<Base> bases) {
     List<Entry> entries = new ArrayList<>();
     for (Base base : bases) {
       // A base's range of offsets and its timestamp need not occur in a live row.
@@ -116,7 +121,7 @@ public final class IcebergWriter {
                 bounds));
       }
     }
-    return entries.isEmpty() ? null : writeManifest(kind, entries);
+    return entries;
   }
 
   /** Writes what a table of {@code head} needs beyond the objects of {@code parent}. */
@@ -182,7 +187,7 @@ public final class IcebergWriter {
     return new IcebergState(name, snapshots);
   }
 
-  private static Entry createEntry(ChangelogFile file) {
+  static Entry createEntry(ChangelogFile file) {
     long minOffset = Long.MAX_VALUE;
     long maxOffset = 0;
     long minTimestamp = Long.MAX_VALUE;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.ExternalPins;
@@ -14,7 +15,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,23 +66,47 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
                   && !reachable.contains(hashName(name));
             });
     List<String> markers = new ArrayList<>();
-    List<String> changelogFiles = new ArrayList<>();
+    List<String> possibleInputs = new ArrayList<>();
     for (List<String> batch : Iterables.partition(garbage, DELETE_BATCH_SIZE)) {
-      batch.stream().filter(ObjectNames::isChangelogFile).forEach(changelogFiles::add);
+      batch.stream().filter(CollectionTask::isPossibleInput).forEach(possibleInputs::add);
       batch.stream().filter(CollectionTask::isMarker).forEach(markers::add);
       store.delete(
-          batch.stream()
-              .filter(name -> !ObjectNames.isChangelogFile(name) && !isMarker(name))
-              .toList());
+          batch.stream().filter(name -> !isPossibleInput(name) && !isMarker(name)).toList());
     }
-    long minStamp = findMinDeletableStamp(store, changelogFiles);
-    changelogFiles.removeIf(name -> ObjectNames.parseStamp(name) < minStamp);
-    Lists.partition(changelogFiles, DELETE_BATCH_SIZE).forEach(store::delete);
+    for (long stamp : findLostFileStamps(store, possibleInputs)) {
+      Set<String> inputs = listCommitObjects(store, stamp);
+      markers.removeIf(inputs::contains);
+      possibleInputs.removeIf(
+          name ->
+              inputs.contains(name)
+                  || (ObjectNames.isChangelogFile(name) && ObjectNames.parseStamp(name) < stamp));
+    }
+    Lists.partition(possibleInputs, DELETE_BATCH_SIZE).forEach(store::delete);
     // Last, since a full store refuses the write. A later cycle then deletes the markers.
     if (store.tryWriteCollectionFence(fence)) {
       Lists.partition(markers, DELETE_BATCH_SIZE).forEach(store::delete);
     }
     return Result.EMPTY;
+  }
+
+  /** Returns whether a {@link RecompactionTask} could need {@code name}. */
+  private static boolean isPossibleInput(String name) {
+    return ObjectNames.isChangelogFile(name) || name.endsWith(".head") || name.endsWith(".index");
+  }
+
+  /**
+   * Returns the marker, head and range indexes of commit {@code sequence}, unless it is collected.
+   */
+  private static Set<String> listCommitObjects(TableStore store, long sequence) {
+    return DamagedObjects.readIfIntact(
+            store,
+            () -> {
+              String headName = store.readMarker(sequence).head();
+              Set<String> names = Sets.newHashSet(ObjectNames.getMarkerName(sequence), headName);
+              store.readHead(headName).segments().forEach(segment -> names.add(segment.index()));
+              return names;
+            })
+        .orElse(Set.of());
   }
 
   private static boolean isMarker(String name) {
@@ -90,7 +117,7 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
    * Looks for the compacted files that may have replaced {@code garbageFiles}. If the store has
    * lost one, its inputs, which have lower stamps, are the only copy of its changes.
    */
-  private long findMinDeletableStamp(TableStore store, List<String> garbageFiles) {
+  private Set<Long> findLostFileStamps(TableStore store, List<String> garbageFiles) {
     long minGarbageStamp =
         garbageFiles.stream().mapToLong(ObjectNames::parseStamp).min().orElse(Long.MAX_VALUE);
     Map<String, Long> lengthsByName = new TreeMap<>();
@@ -100,15 +127,15 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
         .flatMap(segment -> uncachedStore.readIndex(segment).getFiles().stream())
         .filter(file -> ObjectNames.parseStamp(file.name()) > minGarbageStamp)
         .forEach(file -> lengthsByName.put(file.name(), file.length()));
-    long minStamp = 0;
+    Set<Long> stamps = new TreeSet<>();
     for (String name : store.findMissingFiles(lengthsByName)) {
       LOG.error(
           "{} is missing or truncated; keeping the files that it replaced",
           store.getLocation(name));
       store.reportUnreadableChangelogFile(name);
-      minStamp = Math.max(minStamp, ObjectNames.parseStamp(name));
+      stamps.add(ObjectNames.parseStamp(name));
     }
-    return minStamp;
+    return stamps;
   }
 
   /**

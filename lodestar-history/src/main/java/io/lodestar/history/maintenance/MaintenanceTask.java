@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = CompactionTask.class, name = "compact"),
+  @JsonSubTypes.Type(value = RecompactionTask.class, name = "recompact"),
   @JsonSubTypes.Type(value = BaseTask.class, name = "writeBases"),
   @JsonSubTypes.Type(value = RepairTask.class, name = "repairBases"),
   @JsonSubTypes.Type(value = VerifyTask.class, name = "verify"),
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface MaintenanceTask
     permits CompactionTask,
+        RecompactionTask,
         BaseTask,
         RepairTask,
         VerifyTask,

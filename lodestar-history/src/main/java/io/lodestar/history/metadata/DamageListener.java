@@ -11,4 +11,7 @@ public interface DamageListener {
   default void onUnreadableBases(UUID tableUuid, SortedMap<Integer, Long> endOffsets) {}
 
   default void onUnreadableChangelogFile(UUID tableUuid, String name) {}
+
+  /** {@code failure} of a read of the table's metadata may also be an outage of the store. */
+  default void onMetadataFailure(UUID tableUuid, RuntimeException failure) {}
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.parquet.BucketRange;
 
 /** The changes {@code [startOffset, endOffset)} of one bucket in a changelog file. */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -18,6 +19,15 @@ public record FileRange(
         endOffset,
         minTimestamp,
         maxTimestamp);
+  }
+
+  public static FileRange of(BucketRange range) {
+    return new FileRange(
+        range.bucket(),
+        range.startOffset(),
+        range.endOffset(),
+        range.minTimestampMicros(),
+        range.maxTimestampMicros());
   }
 
   public OffsetRange toOffsetRange() {

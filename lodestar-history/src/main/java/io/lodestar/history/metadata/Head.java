@@ -127,4 +127,22 @@ public record Head(
         epochs,
         compactions);
   }
+
+  /** Returns this history as a substitute for the lost commit {@code lostSequence}. */
+  public Head createSubstitute(long lostSequence, EpochHistory newEpochs) {
+    // The fence may have passed the stamps of the compactions.
+    return new Head(
+        lostSequence,
+        table,
+        earliestOffsets,
+        tiered,
+        segments,
+        basePages,
+        baseSummaries,
+        changelogTable,
+        snapshotTable,
+        basesTable,
+        newEpochs,
+        List.of());
+  }
 }

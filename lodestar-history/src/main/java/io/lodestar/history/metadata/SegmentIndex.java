@@ -141,6 +141,10 @@ public final class SegmentIndex {
     return result;
   }
 
+  byte[] getBytes() {
+    return bytes;
+  }
+
   int estimateMemoryBytes() {
     return bytes.length + files.size() * FILE_ENTRY_BYTES + blockPositions.length * Integer.BYTES;
   }

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.rpc.Json;
@@ -20,6 +21,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,6 +158,23 @@ public final class TableStore {
     damageListener.onUnreadableChangelogFile(tableUuid, name);
   }
 
+  /** Asks for the repair of the table's metadata, if {@code failure} shows damage. */
+  public void reportMetadataFailure(RuntimeException failure) {
+    damageListener.onMetadataFailure(tableUuid, failure);
+  }
+
+  /** Uploads the range index or base page {@code name} again, if the cache has it. */
+  public void rewriteFromCache(String name) {
+    for (Class<?> type : List.of(SegmentIndex.class, BasePage.class)) {
+      CachedObject cached = cache.getIfPresent(getCacheKey(name, type));
+      if (cached != null && cached.value() instanceof SegmentIndex index) {
+        blobs.write(getBlobName(name), index.getBytes());
+      } else if (cached != null) {
+        writeDocument(name, cached.value());
+      }
+    }
+  }
+
   public Head readHead(String name) {
     return getCached(
         name,
@@ -262,7 +281,7 @@ public final class TableStore {
 
   public Marker readMarker(long sequence) {
     String name = ObjectNames.getMarkerName(sequence);
-    Marker marker = readDocument(name, Marker.class);
+    Marker marker = loadMetadata(() -> readDocument(name, Marker.class));
     checkState(
         marker.sequence() == sequence, "%s has sequence %s", getLocation(name), marker.sequence());
     return marker;
@@ -323,15 +342,17 @@ public final class TableStore {
         : 0;
   }
 
+  /** Returns the sequences of the markers, newest first. The listing may lack any of them. */
+  public List<Long> listMarkerSequences() {
+    return Streams.stream(list(ObjectNames.MARKER_DIRECTORY))
+        .filter(name -> name.equals(ObjectNames.getMarkerName(ObjectNames.parseStamp(name))))
+        .map(ObjectNames::parseStamp)
+        .sorted(Comparator.reverseOrder())
+        .toList();
+  }
+
   private long findNewestListedSequence() {
-    long listedSequence = 0;
-    for (String name : list(ObjectNames.MARKER_DIRECTORY)) {
-      long stamp = ObjectNames.parseStamp(name);
-      if (stamp > listedSequence && name.equals(ObjectNames.getMarkerName(stamp))) {
-        listedSequence = stamp;
-      }
-    }
-    return listedSequence;
+    return listMarkerSequences().stream().findFirst().orElse(0L);
   }
 
   /**
@@ -379,10 +400,10 @@ public final class TableStore {
     head.listMetadataNames().forEach(visitor);
     // Bypasses the cache, whose entries serve plans.
     for (Segment segment : head.segments()) {
-      loadIndex(segment).getFileNames().forEach(visitor);
+      loadMetadata(() -> loadIndex(segment)).getFileNames().forEach(visitor);
     }
     for (BasePage.Reference page : head.basePages().values()) {
-      for (Base base : readDocument(page.name(), BasePage.class).bases()) {
+      for (Base base : loadMetadata(() -> readDocument(page.name(), BasePage.class)).bases()) {
         base.files().forEach(file -> visitor.accept(file.name()));
       }
     }
@@ -431,6 +452,15 @@ public final class TableStore {
     return getBlobName(name) + "#" + type.getSimpleName();
   }
 
+  private <T> T loadMetadata(Supplier<T> loader) {
+    try {
+      return loader.get();
+    } catch (RuntimeException e) {
+      reportMetadataFailure(e);
+      throw e;
+    }
+  }
+
   private <T> T getCached(String name, Class<T> type, Supplier<T> loader, ToIntFunction<T> sizer) {
     String key = getCacheKey(name, type);
     try {
@@ -438,7 +468,7 @@ public final class TableStore {
           cache.get(
               key,
               () -> {
-                T value = loader.get();
+                T value = loadMetadata(loader);
                 return new CachedObject(value, 2 * key.length() + sizer.applyAsInt(value));
               });
       return type.cast(cached.value());

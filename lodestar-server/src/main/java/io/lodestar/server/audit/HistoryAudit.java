@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -94,11 +95,25 @@ final class HistoryAudit {
               audit.verifyNewestCommit();
               return Empty.INSTANCE;
             })
+        .thenCompose(_ -> verifyColumns())
         .exceptionally(
             failure -> {
               views.add(AuditPass.View.ofFailure(NodeInfo.NO_NODE, failure));
               return Empty.INSTANCE;
             });
+  }
+
+  private CompletableFuture<Empty> verifyColumns() {
+    var audit = new ColumnAudit(history.reader(), changelog.getTable(), changelog.getBucket());
+    var offset = new AtomicLong();
+    return Futures.repeatWhile(
+            history.loop(),
+            () -> offset.get() < endOffset,
+            () ->
+                history
+                    .callBlocking(() -> audit.verifyChangelogFiles(offset.get(), endOffset))
+                    .thenAccept(offset::set))
+        .thenCompose(_ -> history.callBlocking(audit::verifyBases));
   }
 
   AuditPass.View selectView(Map<Long, Digest> streamDigests) {

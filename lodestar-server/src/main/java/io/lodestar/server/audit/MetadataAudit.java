@@ -1,12 +1,12 @@
 package io.lodestar.server.audit;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.lodestar.history.HistoryReader;
+import io.lodestar.history.maintenance.MetadataChecker;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.TableStore;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Reads a bucket's metadata from the blob store, since the node's cache hides damage. Blocking. */
@@ -22,6 +22,7 @@ record MetadataAudit(HistoryReader reader, UUID tableUuid, int bucket) {
     } catch (RuntimeException e) {
       // The commit may have been collected meanwhile.
       Marker newest = reader.findMarker(tableUuid);
+      reader.getStore().getTable(tableUuid).reportMetadataFailure(e);
       if (newest == null || newest.sequence() <= marker.sequence()) {
         throw e;
       }
@@ -34,18 +35,13 @@ record MetadataAudit(HistoryReader reader, UUID tableUuid, int bucket) {
     Head head = store.readHead(store.readMarker(sequence).head());
     head.segments().forEach(store::readIndex);
     store.readBasePage(head, BasePage.getPageNumber(bucket));
+    // Iceberg's objects belong to no bucket.
     if (bucket == 0) {
-      checkExistence(store, head);
-    }
-  }
-
-  /** Covers Iceberg's objects, which belong to no bucket. */
-  private static void checkExistence(TableStore store, Head head) {
-    for (String name : head.listMetadataNames()) {
-      checkState(
-          store.getBlobStore().exists(store.getBlobName(name)),
-          "%s is missing",
-          store.getLocation(name));
+      Optional<RuntimeException> damage =
+          MetadataChecker.findDamage(store, head).values().stream().findFirst();
+      if (damage.isPresent()) {
+        throw damage.get();
+      }
     }
   }
 }

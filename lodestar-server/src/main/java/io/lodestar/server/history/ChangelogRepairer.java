@@ -3,28 +3,24 @@ package io.lodestar.server.history;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multiset;
-import io.lodestar.core.admin.BucketPlacement;
-import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.history.OffsetRange;
-import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.history.maintenance.RecompactionTask;
 import io.lodestar.history.maintenance.VerifyTask;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
-import io.lodestar.server.audit.AuditRpcs;
+import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -128,7 +124,10 @@ final class ChangelogRepairer {
         context
             .runBlocking(
                 () -> store.findFile(head, name).map(ChangelogFile::ranges).orElse(List.of()))
-            .thenCompose(ranges -> rewriteRanges(ranges, head));
+            .thenCompose(
+                ranges ->
+                    rewriteFile(
+                        name, ranges.stream().map(FileRange::toOffsetRange).toList(), head));
     written
         .thenCompose(
             files ->
@@ -138,9 +137,7 @@ final class ChangelogRepairer {
                         .submitUpdate(new HistoryUpdate.ReplaceFile(name, files))
                         .thenRun(
                             () -> {
-                              LOG.warn(
-                                  "Replaced the unreadable file {} from the WAL",
-                                  store.getLocation(name));
+                              LOG.warn("Replaced the unreadable file {}", store.getLocation(name));
                               if (job.verifiesLaterFiles() && !isVerifying) {
                                 verifyFilesFrom(ObjectNames.parseStamp(name));
                               }
@@ -188,45 +185,40 @@ final class ChangelogRepairer {
             });
   }
 
-  private CompletableFuture<List<ChangelogFile>> rewriteRanges(List<FileRange> ranges, Head head) {
-    List<ChangelogFile> files = new ArrayList<>();
-    return Futures.repeatWhile(
-            context.getLoop(),
-            () -> files.size() < ranges.size(),
-            () ->
-                rewriteRange(ranges.get(files.size()).toOffsetRange(), head).thenAccept(files::add))
-        .thenApply(_ -> files);
+  /** Falls back on the inputs of a compacted file, which collection keeps while that is missing. */
+  private CompletableFuture<List<ChangelogFile>> rewriteFile(
+      String name, List<OffsetRange> ranges, Head head) {
+    TableInfo table = publisher.getTable();
+    return new HotLogCopier(context, table, head)
+        .rewriteRanges(ranges)
+        .exceptionallyCompose(
+            failure ->
+                context
+                    .runBlocking(() -> hasInputs(name, ranges.getFirst()))
+                    .thenCompose(
+                        hasInputs ->
+                            hasInputs
+                                ? dispatcher
+                                    .submitTask(
+                                        new RecompactionTask(
+                                            table,
+                                            head.sequence(),
+                                            ObjectNames.parseStamp(name),
+                                            ranges))
+                                    .thenApply(MaintenanceTask.Result::files)
+                                : CompletableFuture.failedFuture(failure)));
   }
 
-  /** Asks one replica after the other. */
-  private CompletableFuture<ChangelogFile> rewriteRange(OffsetRange range, Head head) {
-    TableInfo table = publisher.getTable();
-    long groupId = table.getGroupId(range.bucket());
-    var request =
-        new RangeRewriter.Request(
-            table.uuid(),
-            groupId,
-            range,
-            head.listEpochs().getLastEpoch(range.bucket()),
-            head.sequence());
-    ClusterMetadata metadata = context.getController().getMetadata();
-    BucketPlacement placement = metadata.findPlacement(groupId);
-    CompletableFuture<ChangelogFile> result =
-        CompletableFuture.failedFuture(
-            new RpcException(RpcError.NOT_FOUND, "table " + table.uuid() + " was dropped"));
-    for (int nodeId : placement == null ? List.<Integer>of() : placement.replicas()) {
-      NodeInfo node = metadata.getNode(nodeId);
-      result =
-          result.exceptionallyCompose(
-              _ ->
-                  AuditRpcs.callWhileAlive(
-                      context.getService().getNode().rpcClient(),
-                      context.getLoop(),
-                      node.address(),
-                      GroupIds.getShard(groupId, node.shardCount()),
-                      RangeRewriter.REWRITE_RANGE,
-                      request));
-    }
-    return result;
+  /**
+   * Returns whether the commit at the stamp of the file {@code name} exists, and has its {@code
+   * range}.
+   */
+  private boolean hasInputs(String name, OffsetRange range) {
+    RangeIndex index =
+        context
+            .getService()
+            .getReader()
+            .findIndex(publisher.getTable(), ObjectNames.parseStamp(name));
+    return index != null && index.getHead().tiered().offsets()[range.bucket()] >= range.endOffset();
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.server.history;
 
+import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.metadata.DamageListener;
 import io.lodestar.server.context.NodeContext;
 import java.util.SortedMap;
@@ -26,5 +27,16 @@ record DamageReporter(NodeContext node) implements DamageListener {
             ChangelogRepairer.REPORT_FILE,
             new ChangelogRepairer.Report(tableUuid, name),
             TIMEOUT_NANOS);
+  }
+
+  @Override
+  public void onMetadataFailure(UUID tableUuid, RuntimeException failure) {
+    if (DamagedObjects.isDamage(failure)) {
+      node.controller()
+          .callLeader(
+              MetadataRepairer.REPORT_METADATA,
+              new MetadataRepairer.Report(tableUuid),
+              TIMEOUT_NANOS);
+    }
   }
 }

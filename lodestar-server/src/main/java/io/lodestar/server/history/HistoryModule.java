@@ -57,6 +57,12 @@ final class HistoryModule implements ControllerModule {
                 .addDamageReport(
                     report.tableUuid(), table -> table.getRepairer().addReport(report)));
     context.registerLeaderRpc(
+        MetadataRepairer.REPORT_METADATA,
+        (report, _) ->
+            getLeader()
+                .addDamageReport(
+                    report.tableUuid(), table -> table.getMetadataRepairer().addReport()));
+    context.registerLeaderRpc(
         ChangelogRepairer.REPORT_FILE,
         (report, _) ->
             getLeader()

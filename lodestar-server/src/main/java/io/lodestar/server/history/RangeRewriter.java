@@ -1,5 +1,6 @@
 package io.lodestar.server.history;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.rpc.Empty;
@@ -10,6 +11,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.bucket.Bucket;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 public final class RangeRewriter {
   /**
    * Asks for a file with {@code stamp}, from a replica whose epoch is at least {@code minEpoch}.
+   * The file ends with the first UTC day of {@code range}.
    */
   record Request(UUID tableUuid, long groupId, OffsetRange range, int minEpoch, long stamp) {}
 
@@ -52,6 +55,9 @@ public final class RangeRewriter {
   private CompletableFuture<ChangelogFile> rewriteRange(Request request) {
     Changelog changelog = getChangelog(request);
     Schema schema = changelog.getTable().schema();
+    var logs =
+        ImmutableSortedMap.of(
+            changelog.getBucket(), new LogSummary(0, changelog.getUnreliableTimes()));
     TableStore store = history.reader().getStore().getTable(request.tableUuid());
     String name =
         new ObjectNames(request.stamp(), history.loop().getRandom().nextLong()).newChangelogName();
@@ -60,7 +66,7 @@ public final class RangeRewriter {
         .thenCompose(
             writer ->
                 copyChanges(changelog, request.range(), writer)
-                    .thenCompose(_ -> history.callBlocking(writer::finish))
+                    .thenCompose(_ -> history.callBlocking(() -> writer.finish().withLogs(logs)))
                     .whenComplete((_, _) -> history.closeReader(writer::close)));
   }
 
@@ -82,25 +88,40 @@ public final class RangeRewriter {
   private CompletableFuture<Empty> copyChanges(
       Changelog changelog, OffsetRange range, ChangelogFileWriter writer) {
     var feed = new ChangeFeed(changelog, history, range.startOffset());
+    var appender = new DayAppender(writer, range.endOffset());
     return Futures.repeatWhile(
             history.loop(),
-            () -> feed.getNextOffset() < range.endOffset(),
+            () -> feed.getNextOffset() < appender.endOffset,
             () ->
                 feed.readBatches()
                     .thenCompose(
-                        batches ->
-                            history.callBlocking(
-                                () -> appendBatches(batches, range.endOffset(), writer))))
+                        batches -> history.callBlocking(() -> appender.appendBatches(batches))))
         .whenComplete((_, _) -> feed.close());
   }
 
-  private static Empty appendBatches(
-      List<ChangeBatch> batches, long endOffset, ChangelogFileWriter writer) throws IOException {
-    for (ChangeBatch batch : batches) {
-      if (batch.baseOffset() < endOffset) {
-        writer.append(batch.slice(batch.baseOffset(), endOffset));
-      }
+  /** Appends changes up to {@link #endOffset}, which it lowers to the end of their first day. */
+  private static final class DayAppender {
+    private final ChangelogFileWriter writer;
+    private long endOffset;
+    private int firstDay = Integer.MAX_VALUE;
+
+    DayAppender(ChangelogFileWriter writer, long endOffset) {
+      this.writer = writer;
+      this.endOffset = endOffset;
     }
-    return Empty.INSTANCE;
+
+    Empty appendBatches(List<ChangeBatch> batches) throws IOException {
+      for (ChangeBatch batch : batches) {
+        int day = ChangelogFile.getDay(batch.timestampMicros());
+        firstDay = Math.min(firstDay, day);
+        if (day > firstDay) {
+          endOffset = Math.min(endOffset, batch.baseOffset());
+        }
+        if (batch.baseOffset() < endOffset) {
+          writer.append(batch.slice(batch.baseOffset(), endOffset));
+        }
+      }
+      return Empty.INSTANCE;
+    }
   }
 }

@@ -29,6 +29,7 @@ final class TableMaintenance {
   private final BitSet busyBuckets = new BitSet();
   private final BaseRepairer repairer;
   private final ChangelogRepairer changelogRepairer;
+  private final MetadataRepairer metadataRepairer;
   private final ExpiryPreparer expiry;
   private final BaseCopier baseCopier;
   private int baseJobCount;
@@ -41,6 +42,7 @@ final class TableMaintenance {
     compactor = new TableCompactor(context, publisher, dispatcher);
     repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
     changelogRepairer = new ChangelogRepairer(context, publisher, dispatcher, jobStamps);
+    metadataRepairer = new MetadataRepairer(context, publisher, jobStamps);
     baseCopier = new BaseCopier(context, publisher, dispatcher, jobStamps);
     expiry = new ExpiryPreparer(context, publisher, repairer);
     String suffix = " of table '" + publisher.getTable().name() + "'";
@@ -50,6 +52,10 @@ final class TableMaintenance {
 
   ChangelogRepairer getChangelogRepairer() {
     return changelogRepairer;
+  }
+
+  MetadataRepairer getMetadataRepairer() {
+    return metadataRepairer;
   }
 
   BaseRepairer getRepairer() {
@@ -82,6 +88,7 @@ final class TableMaintenance {
     }
     repairer.poll(head);
     changelogRepairer.poll();
+    metadataRepairer.poll(commit);
     baseCopier.poll(head);
     if (!baseBackoff.isWaiting()) {
       // Half the nodes at most, so that compaction is not queued behind long tasks.

@@ -59,6 +59,7 @@ final class TablePublisher {
   /** The newest commit that has a marker, or null until the first recovery. */
   private @Nullable Commit marked;
 
+  private @Nullable QueuedUpdate repair;
   private boolean needsRelocation;
   private boolean busy;
 
@@ -109,6 +110,12 @@ final class TablePublisher {
     return result;
   }
 
+  /** Attempts {@code update} once, before the other updates, which the damage may block. */
+  CompletableFuture<Empty> submitRepair(HistoryUpdate.RepairMetadata update) {
+    repair = new QueuedUpdate(update, new CompletableFuture<>());
+    return repair.result();
+  }
+
   /** Commits the accepted files and then the queued updates, unless a commit is in progress. */
   void poll() {
     if (busy || backoff.isWaiting()) {
@@ -121,6 +128,8 @@ final class TablePublisher {
     } else if (needsRelocation) {
       // Any other commit could record the new location, and so hide the old manifests.
       runStep(relocateIceberg());
+    } else if (repair != null) {
+      runStep(commitRepair(repair));
     } else if (epochUpdate != null) {
       runStep(commitUpdate(epochUpdate, 0, Long.MAX_VALUE));
     } else if (!state.getAcceptedFiles().isEmpty()
@@ -262,6 +271,19 @@ final class TablePublisher {
             });
   }
 
+  private CompletableFuture<Empty> commitRepair(QueuedUpdate next) {
+    repair = null;
+    return commitUpdate(next.update(), 0, next.update().getMinStamp())
+        .whenComplete(
+            (done, failure) -> {
+              if (failure == null) {
+                next.result().complete(done);
+              } else {
+                next.result().completeExceptionally(failure);
+              }
+            });
+  }
+
   private void runStep(CompletableFuture<?> step) {
     busy = true;
     step.whenComplete(
@@ -294,10 +316,51 @@ final class TablePublisher {
         .thenCompose(marker -> context.runBlocking(() -> loadCommit(marker, definition, nowMicros)))
         .thenCompose(
             commit ->
+                commit.map(CompletableFuture::completedFuture).orElseGet(this::replaceLostHead))
+        .thenCompose(
+            commit ->
                 UndonePurges.deleteTombstone(context, definition.uuid()).thenApply(_ -> commit))
         .thenCompose(this::restoreColumns)
         .thenCompose(this::detectMove)
         .thenAccept(commit -> marked = commit);
+  }
+
+  /**
+   * Publishes a successor of the lost head. Other nodes may have cached that one, so its name is
+   * not reused.
+   */
+  private CompletableFuture<Commit> replaceLostHead() {
+    Marker lost = state.getPublished();
+    LOG.warn("Repairing {}", store.getLocation(lost.head()));
+    return HeadSubstitute.prepare(context, this)
+        .thenCompose(
+            substitute ->
+                context
+                    .runBlocking(
+                        () -> {
+                          // Markers must be consecutive.
+                          store.writeMarker(lost);
+                          return new Commit(lost.head(), substitute.parent());
+                        })
+                    .thenCompose(this::detectMove)
+                    .thenCompose(
+                        parent ->
+                            context.writeCommit(
+                                store,
+                                table,
+                                parent.head(),
+                                new HistoryUpdate.AppendFiles(substitute.files()))))
+        .thenCompose(
+            commit ->
+                publishCommit(
+                        commit,
+                        new HistoryCommand.Publish(
+                            table.id(),
+                            commit.head().sequence(),
+                            commit.headName(),
+                            0,
+                            lost.sequence()))
+                    .thenApply(_ -> commit));
   }
 
   private CompletableFuture<Commit> detectMove(Commit commit) {
@@ -305,7 +368,7 @@ final class TablePublisher {
         .runBlocking(() -> IcebergLocation.hasMoved(store, commit.head()))
         .thenApply(
             hasMoved -> {
-              needsRelocation = hasMoved;
+              needsRelocation |= hasMoved;
               return commit;
             });
   }
@@ -338,24 +401,32 @@ final class TablePublisher {
    */
   private Optional<Marker> findNewerMarker(Marker published) {
     long sequence = store.findLatestSequence();
-    return sequence > 0 && sequence >= published.sequence()
+    if (sequence == 0 || sequence < published.sequence()) {
+      return Optional.empty();
+    }
+    return sequence > published.sequence()
         ? Optional.of(store.readMarker(sequence))
-            .filter(marker -> !marker.head().equals(published.head()))
-        : Optional.empty();
+        : DamagedObjects.readIfIntact(store, () -> store.readMarker(sequence))
+            .filter(marker -> !marker.head().equals(published.head()));
   }
 
-  private Commit loadCommit(Marker marker, TableInfo definition, long nowMicros) {
+  /** Returns nothing if the head is lost. */
+  private Optional<Commit> loadCommit(Marker marker, TableInfo definition, long nowMicros) {
     context.getService().getReader().getStore().registerName(definition.name(), definition.uuid());
     if (marker.sequence() == 0) {
-      return new Commit(marker.head(), Head.createEmpty(definition, nowMicros));
+      return Optional.of(new Commit(marker.head(), Head.createEmpty(definition, nowMicros)));
     }
-    var commit = new Commit(marker.head(), store.readHead(marker.head()));
+    Optional<Head> head = DamagedObjects.readIfIntact(store, () -> store.readHead(marker.head()));
+    if (head.isEmpty()) {
+      return Optional.empty();
+    }
+    var commit = new Commit(marker.head(), head.get());
     writeMarker(commit, marker);
     if (!store.hasMarker(1)) {
       // Earlier releases collected markers without this record.
       store.writeCollectionFence(marker.sequence());
     }
-    return commit;
+    return Optional.of(commit);
   }
 
   /** Commits at most {@code count} updates, so that accepted files do not wait for later ones. */

@@ -8,7 +8,6 @@ import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.TableStore;
@@ -25,8 +24,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -137,9 +139,6 @@ class DamagedChangelogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "lost-metadata-is-not-repaired",
-      symptom = "P1: commit \\d+ lacks metadata/\\S+\\.manifest\\.avro")
   void lostManifestIsWrittenAgain() {
     startScenario(Map.of());
     waitUntilIdle();
@@ -147,7 +146,7 @@ class DamagedChangelogScenarioTest {
     objects.remove(
         index.getStore().getLocation(index.getHead().segments().getLast().manifest().name()));
 
-    assertThat(runAudit()).isNotEmpty();
+    assertThat(auditAllBuckets()).isNotEmpty();
     scenario.runMillis(30_000);
     new BlobChecker(scenario.cluster, table).checkHistory();
   }
@@ -168,22 +167,22 @@ class DamagedChangelogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "audit-skips-data-of-outside-engines",
-      symptom = "expected: UNAVAILABLE\\s+but was: EQUAL")
   void auditReportsDamagedManifest() {
     startScenario(Map.of());
     waitUntilIdle();
     objects.replaceAll(
         (location, bytes) -> location.endsWith(".manifest.avro") ? new byte[bytes.length] : bytes);
 
-    assertThat(runAudit().getLast().status()).isEqualTo(AuditRpcs.Status.UNAVAILABLE);
+    assertThat(
+            scenario
+                .await(startAudit(scenario.awaitLeader(), table.getGroupId(0)))
+                .views()
+                .getLast()
+                .status())
+        .isEqualTo(AuditRpcs.Status.UNAVAILABLE);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "audit-skips-data-of-outside-engines",
-      symptom = "expected: UNAVAILABLE\\s+but was: EQUAL")
   void auditReportsDamagedBucketColumn() {
     startScenario(Map.of());
     waitUntilIdle();
@@ -223,9 +222,6 @@ class DamagedChangelogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "kept-inputs-repair-no-compacted-file",
-      symptom = "\\[lost files in the head\\]")
   void compactedFileIsRepairedFromItsInputs() {
     startScenario(
         Map.of(
@@ -237,12 +233,95 @@ class DamagedChangelogScenarioTest {
             "0"));
     waitUntilHotLogsAreCut();
     waitUntilIdle();
+    List<String> expectedChanges = listChanges();
     Set<String> lostFiles = deleteCompactedFiles();
     scenario.runMillis(30_000);
 
     assertThat(Sets.intersection(listChangelogFiles(), lostFiles))
         .as("lost files in the head")
         .isEmpty();
+    assertThat(listChanges()).isEqualTo(expectedChanges);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "head,false,true",
+    "head,true,false",
+    "index,false,false",
+    "index,true,true",
+    "bases,false,true",
+    "bases,true,false",
+    "index|manifest.avro,true,true",
+    "snapshot.avro|metadata.json,false,false",
+    "manifest.avro,true,false",
+    "commits/\\d+,true,false"
+  })
+  void metadataIsRepaired(String suffixPattern, boolean clearsCaches, boolean deletes) {
+    startScenario(Map.of("history.base-interval", "1s"));
+    waitUntilIdle();
+    verifyRepair(location -> location.matches(".*(" + suffixPattern + ")"), clearsCaches, deletes);
+  }
+
+  @Test
+  void rangeIndexesAreRepairedWithoutHotLogs() {
+    startScenario(Map.of("wal.retained-size", "0"));
+    waitUntilHotLogsAreCut();
+    waitUntilIdle();
+    verifyRepair(
+        location -> location.endsWith(".index"), /* clearsCaches= */ true, /* deletes= */ true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void recentUploadsAreRepairedAfterPowerLoss(int lossDivisor) {
+    startScenario(Map.of("history.base-interval", "1s", "history.compaction-interval", "2s"));
+    Set<String> durableLocations = Set.copyOf(objects.keySet());
+    scenario.runMillis(2000);
+    waitUntilIdle();
+    verifyRepair(
+        location ->
+            location.contains("/tables/")
+                && !durableLocations.contains(location)
+                && location.hashCode() % lossDivisor == 0,
+        /* clearsCaches= */ true,
+        /* deletes= */ true);
+  }
+
+  private void verifyRepair(Predicate<String> isLost, boolean clearsCaches, boolean deletes) {
+    List<String> expectedChanges = listChanges();
+    Set<String> locations = Set.copyOf(Sets.filter(objects.keySet(), isLost::test));
+    assertThat(locations).isNotEmpty();
+    damageObjects(locations, deletes);
+    if (clearsCaches) {
+      scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+      scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    }
+    // The first audits find the metadata, and the next the files that it names.
+    for (int round = 0; round < 2; round++) {
+      scenario.runMillis(15_000);
+      for (int bucket = 0; bucket < table.bucketCount(); bucket++) {
+        startAudit(scenario.awaitLeader(), table.getGroupId(bucket));
+        scenario.runMillis(1000);
+      }
+    }
+    scenario.runMillis(15_000);
+
+    assertThat(auditAllBuckets()).allMatch(view -> view.status() == AuditRpcs.Status.EQUAL);
+    assertThat(listChanges()).isEqualTo(expectedChanges);
+    scenario.workload.writeToEveryBucket();
+    scenario.verify();
+  }
+
+  private List<AuditRpcs.ViewReport> auditAllBuckets() {
+    return IntStream.range(0, table.bucketCount())
+        .boxed()
+        .flatMap(
+            bucket ->
+                scenario
+                    .await(startAudit(scenario.awaitLeader(), table.getGroupId(bucket)))
+                    .views()
+                    .stream())
+        .toList();
   }
 
   /** Waits for the next compaction, and returns the locations of its outputs. */
@@ -304,10 +383,14 @@ class DamagedChangelogScenarioTest {
 
   private Set<String> damageChangelogFiles(boolean deletes) {
     Set<String> locations = listChangelogFiles();
+    damageObjects(locations, deletes);
+    return locations;
+  }
+
+  private void damageObjects(Set<String> locations, boolean deletes) {
     locations.forEach(
         location ->
             objects.compute(location, (_, bytes) -> deletes ? null : new byte[bytes.length]));
-    return locations;
   }
 
   private void waitUntilReplaced(Set<String> locations) {

@@ -1,0 +1,106 @@
+package io.lodestar.history.maintenance;
+
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BasePage;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.PartialHeads;
+import io.lodestar.history.metadata.TableStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Finds substitutes for a lost head or base page in commits that are not collected yet. Blocks. */
+public final class EarlierCommits {
+  private final TableStore store;
+  private final long endSequence;
+
+  /** Searches the commits below {@code endSequence}. */
+  public EarlierCommits(TableStore store, long endSequence) {
+    this.store = store.withPrivateCache(0);
+    this.endSequence = endSequence;
+  }
+
+  /**
+   * Returns the newest head whose objects all exist. It borrows no files, since their pins may have
+   * ended.
+   */
+  public Optional<Head> findIntactHead() {
+    Map<String, Boolean> existence = new HashMap<>();
+    return streamCommits()
+        .filter(
+            commit ->
+                commit.head().countBorrowedBytes() == 0
+                    && !PartialHeads.isPartial(commit.head(), null))
+        .filter(
+            commit ->
+                DamagedObjects.readIfIntact(store, () -> hasAllObjects(commit, existence))
+                    .orElse(false))
+        .map(Commit::head)
+        .findFirst();
+  }
+
+  /**
+   * Returns the bases of page {@code pageNumber} of {@code head} that cannot be recomputed: those
+   * at the earliest offsets. Returns nothing unless all of them are found.
+   */
+  public Optional<List<Base>> findEarliestBases(Head head, int pageNumber) {
+    long[] earliestOffsets = head.earliestOffsets();
+    long expectedCount =
+        Arrays.stream(earliestOffsets)
+            .skip((long) pageNumber * BasePage.BUCKET_COUNT)
+            .limit(BasePage.BUCKET_COUNT)
+            .filter(offset -> offset > 0)
+            .count();
+    if (expectedCount == 0) {
+      return Optional.of(List.of());
+    }
+    return streamCommits()
+        .flatMap(
+            commit ->
+                DamagedObjects.readIfIntact(
+                    store, () -> store.readBasePage(commit.head(), pageNumber))
+                    .stream())
+        .map(
+            page ->
+                page.bases().stream()
+                    .filter(
+                        base ->
+                            base.endOffset() == earliestOffsets[base.bucket()] && hasOwnFiles(base))
+                    .toList())
+        .filter(bases -> bases.size() == expectedCount)
+        .findFirst();
+  }
+
+  private boolean hasOwnFiles(Base base) {
+    return base.countBorrowedBytes() == 0
+        && base.files().stream().allMatch(file -> hasObject(file.name()));
+  }
+
+  private boolean hasAllObjects(Commit commit, Map<String, Boolean> existence) {
+    List<String> names = new ArrayList<>();
+    store.forEachReachable(commit.headName(), names::add);
+    return names.stream().allMatch(name -> existence.computeIfAbsent(name, this::hasObject));
+  }
+
+  private boolean hasObject(String name) {
+    return store.getBlobStore().exists(store.getBlobName(name));
+  }
+
+  /** Newest first. */
+  private Stream<Commit> streamCommits() {
+    return store.listMarkerSequences().stream()
+        .filter(sequence -> sequence < endSequence)
+        .flatMap(
+            sequence -> DamagedObjects.readIfIntact(store, () -> readCommit(sequence)).stream());
+  }
+
+  private Commit readCommit(long sequence) {
+    String name = store.readMarker(sequence).head();
+    return new Commit(name, store.readHead(name));
+  }
+}

@@ -1,0 +1,150 @@
+package io.lodestar.server.history;
+
+import com.google.common.collect.Multiset;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.DamagedObjects;
+import io.lodestar.history.maintenance.EarlierCommits;
+import io.lodestar.history.maintenance.MetadataChecker;
+import io.lodestar.history.maintenance.SegmentRecovery;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BasePage;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.server.concurrent.Backoff;
+import io.lodestar.server.concurrent.Futures;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replaces one table's missing or damaged metadata after a report, on the controller's leader. */
+final class MetadataRepairer {
+  record Report(UUID tableUuid) {}
+
+  static final RpcMethod<Report, Empty> REPORT_METADATA =
+      RpcMethod.of("history.reportUnreadableMetadata", Report.class, Empty.class, Permission.NODE);
+
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataRepairer.class);
+
+  /** The ratio of the delay after a repair to its duration. Each reads all of the metadata. */
+  private static final int DELAY_FACTOR = 10;
+
+  private final LeaderContext context;
+  private final TablePublisher publisher;
+  private final TableStore store;
+  private final Multiset<Long> jobStamps;
+  private final Backoff backoff;
+  private long nextRepairNanos;
+  private boolean hasReport;
+  private boolean busy;
+
+  MetadataRepairer(LeaderContext context, TablePublisher publisher, Multiset<Long> jobStamps) {
+    this.context = context;
+    this.publisher = publisher;
+    this.jobStamps = jobStamps;
+    store = publisher.getStore();
+    nextRepairNanos = context.getLoop().getNanoTime();
+    backoff =
+        new Backoff(
+            context.getLoop(),
+            "Repairing the metadata of table '" + publisher.getTable().name() + "'",
+            context.getService().getTickNanos());
+  }
+
+  void addReport() {
+    hasReport = true;
+  }
+
+  void poll(Commit commit) {
+    long startNanos = context.getLoop().getNanoTime();
+    if (!hasReport || busy || backoff.isWaiting() || startNanos - nextRepairNanos < 0) {
+      return;
+    }
+    hasReport = false;
+    busy = true;
+    Head head = commit.head();
+    jobStamps.add(head.sequence());
+    context
+        .runBlocking(() -> planRepair(commit))
+        .thenCompose(
+            plan ->
+                plan.damagedNames().isEmpty()
+                    ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                    : commitRepair(head, plan))
+        .whenComplete(
+            (_, failure) -> {
+              busy = false;
+              hasReport |= failure != null;
+              jobStamps.remove(head.sequence());
+              long nowNanos = context.getLoop().getNanoTime();
+              nextRepairNanos = nowNanos + DELAY_FACTOR * (nowNanos - startNanos);
+              backoff.recordOutcome(failure);
+            });
+  }
+
+  /** Uploads what this node has in memory under its old name, and plans the repair of the rest. */
+  private HistoryUpdate.RepairMetadata planRepair(Commit commit) throws IOException {
+    Head head = commit.head();
+    if (DamagedObjects.readIfIntact(store, () -> store.readDocument(commit.headName(), Head.class))
+        .isEmpty()) {
+      LOG.warn("Repairing {}", store.getLocation(commit.headName()));
+      store.writeDocument(commit.headName(), head);
+    }
+    if (DamagedObjects.readIfIntact(store, () -> store.readMarker(head.sequence())).isEmpty()) {
+      store.writeMarker(commit.createMarker());
+    }
+    Set<String> damagedNames = MetadataChecker.findDamage(store, head).keySet();
+    if (!damagedNames.isEmpty()) {
+      for (String name : damagedNames) {
+        LOG.warn("Repairing {}", store.getLocation(name));
+        store.rewriteFromCache(name);
+      }
+      damagedNames = MetadataChecker.findDamage(store, head).keySet();
+    }
+    Map<String, List<Base>> basesByPage = new TreeMap<>();
+    for (Map.Entry<Integer, BasePage.Reference> page : head.basePages().entrySet()) {
+      String name = page.getValue().name();
+      if (damagedNames.contains(name)) {
+        Optional<List<Base>> bases =
+            new EarlierCommits(store, head.sequence()).findEarliestBases(head, page.getKey());
+        if (bases.isPresent()) {
+          basesByPage.put(name, bases.get());
+        } else {
+          LOG.error(
+              "Cannot repair {}, since the changes below its bases have expired; copy it from a backup",
+              store.getLocation(name));
+          damagedNames.remove(name);
+        }
+      }
+    }
+    return new HistoryUpdate.RepairMetadata(
+        damagedNames, new SegmentRecovery(store, head).planRepairs(damagedNames), basesByPage);
+  }
+
+  private CompletableFuture<Empty> commitRepair(Head head, HistoryUpdate.RepairMetadata plan) {
+    var copier = new HotLogCopier(context, publisher.getTable(), head);
+    return Futures.collectAll(
+            plan.segments().stream()
+                .map(
+                    segment ->
+                        copier
+                            .rewriteRanges(segment.missingRanges())
+                            .thenApply(segment::withMissingFiles))
+                .toList())
+        .thenCompose(
+            segments ->
+                publisher.submitRepair(
+                    new HistoryUpdate.RepairMetadata(
+                        plan.damagedNames(), segments, plan.basesByPage())));
+  }
+}
