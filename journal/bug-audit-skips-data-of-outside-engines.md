@@ -1,12 +1,14 @@
-# The audit misses damage that only outside engines read
+# The audit missed damage that only outside engines read
 
-Status: open.
+Status: fixed.
 
-**Found** by an independent tester (a model) of the blob store's fixes. `audit` exits with 0 although a changelog file's `_bucket` column is damaged. The same holds for an Iceberg manifest.
+**Found** by an independent tester (a model) of the blob store's fixes. `audit` exited with 0 although a changelog file's `_bucket` column or an Iceberg manifest was damaged.
 
-**Cause.** The audit reads history as Lodestar's scans and streams do, which need neither. It only [looks for](bug-audit-trusts-cached-metadata.md) Iceberg's objects.
+**Cause.** The audit read history as Lodestar's scans and streams do, which need neither.
 
-**Not attempted.** `TableStore.verifyFile` checks every column, but the audit runs per bucket, and a file has many. The fix needs one pass per table that survives compaction and collection.
-Until then, read the Iceberg tables with an outside engine, and replace a file that it fails on from a backup.
+**Fix.** In a full audit, `ColumnAudit` verifies all columns of the bucket's row groups and bases. With bucket 0, `MetadataChecker` compares the entries of manifests and manifest lists with the commit,
+since Avro has no checksums, and parses each `metadata.json`. Damage is then [repaired](bug-lost-metadata-is-not-repaired.md).
 
-**Tests.** `DamagedChangelogScenarioTest.auditReportsDamagedBucketColumn` and `auditReportsDamagedManifest` are expected failures.
+**Tests.** `DamagedChangelogScenarioTest.auditReportsDamagedBucketColumn` and `auditReportsDamagedManifest` were expected failures. The second now audits bucket 0.
+
+**Cost.** A full audit downloads history twice.

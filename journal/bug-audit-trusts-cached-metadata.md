@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** The audit read metadata through the node's cache.
 
 **Fix.** In a full audit, `MetadataAudit` reads the newest marker, its head, the range indexes and the bucket's base page from the store. With bucket 0 it also looks for Iceberg's objects.
-[Damage that only outside engines see](bug-audit-skips-data-of-outside-engines.md) remains undetected.
+[Damage that only outside engines see](bug-audit-skips-data-of-outside-engines.md) was a separate bug.
 
 **Test.** `DamagedChangelogScenarioTest.auditReportsLostMetadataThatIsCached` fails without the fix. The reproduction passes.
 

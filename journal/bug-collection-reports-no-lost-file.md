@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** `CollectionTask` only logged the loss.
 
-**Fix.** It reports the file for [repair](bug-lost-tiered-file-is-not-repaired.md) from the WAL. A repair [from the kept inputs](bug-kept-inputs-repair-no-compacted-file.md) is still missing.
+**Fix.** It reports the file for [repair](bug-lost-tiered-file-is-not-repaired.md) from the WAL. A repair [from the kept inputs](bug-kept-inputs-repair-no-compacted-file.md) followed.
 
 **Test.** `DamagedChangelogScenarioTest.collectionCausesRepairOfCompactedFile` fails without the fix. The reproduction passes.
 

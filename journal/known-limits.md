@@ -5,7 +5,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Item | Outcome |
 |---|---|
 | **Loss** | |
-| A lost changelog file is not repaired from the WAL | [Fixed](bug-lost-tiered-file-is-not-repaired.md); [open](bug-lost-metadata-is-not-repaired.md) for metadata |
+| A lost changelog file is not repaired from the WAL | [Fixed](bug-lost-tiered-file-is-not-repaired.md), also [for metadata](bug-lost-metadata-is-not-repaired.md) |
 | Restored disks that no witness exposes | [Open](bug-restored-disks-lose-writes.md) |
 | A declared loss drops writes and table changes | [Open](bug-declared-loss-drops-writes.md) |
 | A named reader in a longer pipeline | [Open](bug-pipeline-discards-committed-changes.md) |
@@ -58,7 +58,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | The lag bound has conditions | Open for [lack of CPU](bug-controller-elections-stall-history.md), [a sole replica](bug-sole-replica-is-not-tiered.md) and [the controller's majority](bug-controller-outage-stalls-history.md) |
 | `tiering.interval` can exceed the lag bound | Not examined yet |
 | "Never stale", and leases | [Fixed](bug-lease-with-stopped-clock.md) |
-| "Never lost", and its exceptions | Open for [restored disks](bug-restored-disks-lose-writes.md), [declared losses](bug-declared-loss-drops-writes.md) and [lost metadata](bug-lost-metadata-is-not-repaired.md); [fixed](bug-foreign-restore-loses-history.md) for borrowed history |
+| "Never lost", and its exceptions | Open for [restored disks](bug-restored-disks-lose-writes.md) and [declared losses](bug-declared-loss-drops-writes.md); [fixed](bug-foreign-restore-loses-history.md) for borrowed history |
 | "Once however often it is retried", and repetitions that do not renew a key | [Fixed](bug-refused-repetition-applies-twice.md) for refused ones; [open](bug-unreached-repetition-applies-twice.md) for undelivered ones |
 | "Cannot drift apart", and an index that differs from history | Not examined yet |
 | A Flink sink does not notice a declared loss | [Fixed](bug-sink-misses-lost-writes.md) |
