@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** The empty WAL's witness contradicted the original.
 - **Fix:** A WAL that begins empty keeps a list of its starts beside its witness (`StartList`). A WAL with another start is no copy of it, and is only unproven. Comparing positions is not enough, because each start adds a segment.
 - **Test:** `WitnessTest.originalIsOnlyUnprovenAfterStartsOnEmptyDisk` fails without the fix. The original case passes on real processes.
-- **Cost:** An original that returns after its replacement has taken part is now unproven, as after a reboot, instead of known to be old. It still recovers from its peers, but `confirm-disk` no longer refuses it, and a majority of such disks [loses writes unnoticed](bug-replaced-disk-returns-hides-loss.md).
+- **Cost:** It [hid the writes of a replacement](bug-replaced-disk-returns-hides-loss.md), which is fixed.

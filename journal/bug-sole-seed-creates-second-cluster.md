@@ -12,6 +12,8 @@ Found by an independent tester (a model) of recovery.
 
 **What remains.** If no peer reaches it in that time, the seed sees exactly what it sees at a first start, and creates a cluster. Only an explicit request to create one can close that.
 That was not built, since it changes the first start of every single-node server. Three seeds avoid the case.
+A second review found no other evidence. A rebuilt machine has no witness, and a witness beside an empty disk and store is also what a deliberate new start at the same path leaves.
+Another cluster's identity or tables in the store are what the documented restore into a new cluster finds.
 
 **Tests.** `BootstrapTest.soleSeedWithEmptyDiskAndEmptyStoreRejoinsItsCluster` failed before the fix, and the reproduction passes.
 `soleSeedWithEmptyDiskAndEmptyStoreWaitsForUnreachablePeers` is the expected failure.

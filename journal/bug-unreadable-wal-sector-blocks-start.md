@@ -1,6 +1,6 @@
 # A read error in the WAL kept a node from starting
 
-Status: open.
+Status: fixed.
 
 **Found** by an independent tester (a model) of the storage. With `EIO` on one sealed segment, every start ended with "Input/output error".
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Failed attempt.** A failed read was repeated in blocks of 4 KiB, and a block that failed again counted as damage, unless the node had the only replica of a group. The reproduction passed.
 But a temporary error on a majority then [discarded intact replicas](bug-temporary-wal-read-error-loses-writes.md), which is worse, so the change was undone.
-A fix must keep the segments until a leader has supplied the groups.
 
-**Test.** `SharedWalTest.startsDespitePersistentReadError` is expected to fail.
+**Fix.** After a read error, the node reads the metadata linearizably, and asks for a leader of each of that WAL's buckets that a majority confirms (`PeerQuorumChecker`). Such a leader has every committed entry.
+Only if all have one does it delete the WAL and rebuild its replicas. Otherwise it changes nothing, and exits after 10 s with the file's name.
+
+**Test.** `UnreadableWalScenarioTest`, which replaces an expected failure of the WAL alone, since a WAL cannot decide this.
+
+**Cost.** One failed read, even a temporary one, rebuilds all replicas of a shard. A WAL with a sole replica, or of a table whose drop is incomplete, still keeps the node from starting.

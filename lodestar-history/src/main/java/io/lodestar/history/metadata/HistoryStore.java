@@ -25,7 +25,7 @@ public final class HistoryStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(HistoryStore.class);
   private static final long MAX_CACHE_BYTES = 512L << 20;
-  private static final String NAME_DIRECTORY = "names";
+  public static final String NAME_DIRECTORY = "names";
   private static final String UUID_SYNTAX = "[-0-9a-f]{36}";
 
   private static final Pattern CHANGELOG_LOCATION_SYNTAX =

@@ -30,7 +30,9 @@ final class RecoveryAdvisor {
     addLeaderlessGroup(placement);
     if (placement.getHosts().size() == 1) {
       NodeReport report = tracker.findLiveReport(placement.getHosts().getFirst());
-      if (report != null && report.service().recoveryBlocked() && !report.diskUnproven()) {
+      if (report != null
+          && report.service().recoveryBlocked()
+          && report.service().conditions().contains(ServiceReport.Condition.SOLE_REPLICA_LOST)) {
         blockedSoleHosts.add(report.node().id());
       }
     }

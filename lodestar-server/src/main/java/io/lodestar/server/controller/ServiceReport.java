@@ -34,7 +34,9 @@ public record ServiceReport(
     /** The node has restarted, and has not read the blob store since. */
     BLOB_STORE_UNCONFIRMED,
     /** Its replica of the controller is recovering, lacks committed entries or knows no leader. */
-    CONTROLLER_REPLICA_UNREADY
+    CONTROLLER_REPLICA_UNREADY,
+    /** It is known to have lost the only replica of a bucket. */
+    SOLE_REPLICA_LOST
   }
 
   public static final ServiceReport HEALTHY =

@@ -8,6 +8,7 @@ import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.StoreIdentity;
+import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Futures;
 import java.io.IOException;
@@ -104,6 +105,20 @@ public final class MemberRegistry {
             });
   }
 
+  /**
+   * Marks the store in which a cluster is created, which gets its identity only after the first
+   * table. A member's record would not do, since a restart writes it to an empty mount point too.
+   */
+  public CompletableFuture<Empty> recordCreation(UUID clusterId) {
+    return Futures.callBlocking(
+        executor,
+        loop,
+        () -> {
+          blobs.write(getCreationName(clusterId), new byte[0]);
+          return Empty.INSTANCE;
+        });
+  }
+
   /** Fails for an empty mount point. A store of release 0.2.0 has tables, but no identity yet. */
   public CompletableFuture<Empty> checkMounted(UUID clusterId) {
     return Futures.callBlocking(
@@ -111,6 +126,8 @@ public final class MemberRegistry {
         loop,
         () -> {
           if (new StoreIdentity(blobs, clusterId).findStoreId() == null
+              && !blobs.exists(getCreationName(clusterId))
+              && Iterables.isEmpty(blobs.list(HistoryStore.NAME_DIRECTORY))
               && Iterables.isEmpty(blobs.list(TableStore.TABLE_DIRECTORY))) {
             throw new IOException(blobs + " lacks the identity of cluster " + clusterId);
           }
@@ -132,6 +149,10 @@ public final class MemberRegistry {
   /** Returns the absolute location of a cluster's records, for messages. */
   public String getLocation(UUID clusterId) {
     return blobs.getLocation(getDirectory(clusterId));
+  }
+
+  private static String getCreationName(UUID clusterId) {
+    return getDirectory(clusterId) + "/created";
   }
 
   private static String getDirectory(UUID clusterId) {

@@ -62,6 +62,7 @@ final class Joiner {
   private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
   private final long startNanos;
   private int attemptCount;
+  private boolean hasRequestedJoin;
 
   /** {@code identity} is null, unless only the node's copy of the metadata is missing. */
   Joiner(
@@ -95,6 +96,14 @@ final class Joiner {
   CompletableFuture<ClusterMetadata> joinCluster() {
     startAttempt();
     return result;
+  }
+
+  /**
+   * Returns whether the node was a member with another disk before it obtained {@code metadata}.
+   * The first version cannot change until every founder has stored it.
+   */
+  boolean hasRejoined(ClusterMetadata metadata) {
+    return identity == null && !hasRequestedJoin && metadata.version() > 1;
   }
 
   private void startAttempt() {
@@ -220,7 +229,21 @@ final class Joiner {
       throw new RpcException(
           RpcError.UNAVAILABLE, "none of the seeds " + seeds + " has the cluster's metadata yet");
     }
-    return completedFuture(createCluster(descriptions));
+    ClusterMetadata created = createCluster(descriptions);
+    CompletableFuture<?> recorded = registry.recordCreation(created.clusterId());
+    // Several seeds can create a cluster during a blob outage.
+    if (seeds.size() > 1) {
+      return completedFuture(created);
+    }
+    return recorded.handle(
+        (_, failure) -> {
+          if (failure != null) {
+            throw new RpcException(
+                RpcError.UNAVAILABLE,
+                "a sole seed must record its new cluster in 'blob.location': " + failure);
+          }
+          return created;
+        });
   }
 
   private CompletableFuture<ClusterMetadata> joinExistingCluster(ClusterMetadata metadata) {
@@ -245,6 +268,7 @@ final class Joiner {
       throw new RpcException(
           RpcError.UNAVAILABLE, "the seeds do not know node " + requestedId + " yet");
     }
+    hasRequestedJoin = true;
     NodeState state = config.get(Settings.WORKER) ? NodeState.WORKER : NodeState.ACTIVE;
     return new LeaderClient(NodeInfo.NO_NODE, loop, new RpcServer(loop), client, () -> metadata)
         .callLeader(

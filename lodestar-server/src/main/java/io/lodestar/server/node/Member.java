@@ -108,6 +108,9 @@ final class Member {
   }
 
   void start() {
+    if (cache.hasEverLostData()) {
+      shards.forEach(shard -> shard.getLoop().execute(shard::markEarlierDataLoss));
+    }
     publishMetadata();
     soleControllerVerifier.verifyMetadata();
     heartbeats.start(

@@ -76,6 +76,11 @@ final class MetadataCache {
     return metadata.version() < highestEarlierVersion;
   }
 
+  /** Returns whether the data directory has replaced another, or was ever old or damaged. */
+  boolean hasEverLostData() {
+    return store.hasEverLostData();
+  }
+
   /** Durably records that the disk has lost data, and so possibly metadata. */
   CompletableFuture<Empty> markRolledBack() {
     highestEarlierVersion = NodeStore.UNKNOWN_VERSION;
@@ -83,6 +88,7 @@ final class MetadataCache {
         storeExecutor,
         loop,
         () -> {
+          store.recordDataLoss();
           if (store.getHighestVersion() != NodeStore.UNKNOWN_VERSION) {
             store.writeHighestVersion(NodeStore.UNKNOWN_VERSION);
           }

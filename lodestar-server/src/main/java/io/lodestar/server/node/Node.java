@@ -208,12 +208,14 @@ public final class Node {
     if (stored.metadata() != null) {
       return completedFuture(stored.metadata());
     }
-    return new Joiner(config, resources.environment().getNetwork(), loop, registry, identity)
+    var joiner = new Joiner(config, resources.environment().getNetwork(), loop, registry, identity);
+    return joiner
         .joinCluster()
-        .thenCompose(this::storeMembership);
+        .thenCompose(metadata -> storeMembership(metadata, joiner.hasRejoined(metadata)));
   }
 
-  private CompletableFuture<ClusterMetadata> storeMembership(ClusterMetadata metadata) {
+  private CompletableFuture<ClusterMetadata> storeMembership(
+      ClusterMetadata metadata, boolean hasRejoined) {
     // A node that returns with a new disk keeps its shard count, by which its peers address it.
     NodeInfo joined = requireNonNull(metadata.findMember(self.address()));
     var identity =
@@ -223,6 +225,9 @@ public final class Node {
             storeExecutor,
             loop,
             () -> {
+              if (hasRejoined) {
+                store.recordDataLoss();
+              }
               store.writeMetadata(metadata);
               store.writeIdentity(identity);
               return metadata;

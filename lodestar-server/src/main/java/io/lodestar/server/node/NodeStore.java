@@ -45,6 +45,8 @@ final class NodeStore {
   private final Path metadataFile;
   private final Path versionFile;
   private final Path lostNodesFile;
+  private final Path dataLossFile;
+  private volatile boolean hasEverLostData;
 
   /**
    * No replica has acted on a later version of the metadata. A new directory may replace one that
@@ -62,11 +64,13 @@ final class NodeStore {
     metadataFile = directory.resolve("metadata");
     versionFile = directory.resolve("metadata-version");
     lostNodesFile = directory.resolve("lost-nodes");
+    dataLossFile = directory.resolve("data-loss");
   }
 
   /** Returns null for a new data directory. */
   @Nullable Identity readIdentity() throws IOException {
     disk.createDirectories(directory);
+    hasEverLostData = disk.exists(dataLossFile);
     List<byte[]> records = readRecords(identityFile);
     if (!records.isEmpty()) {
       return Json.decode(records.getFirst(), Identity.class);
@@ -159,6 +163,22 @@ final class NodeStore {
   void writeLostNodes(Collection<Integer> nodeIds) throws IOException {
     disk.writeFileAtomically(
         lostNodesFile, encodeRecord(Json.encode(new LostNodes(List.copyOf(nodeIds)))));
+  }
+
+  /** Returns whether {@link #recordDataLoss} was ever called. May be called on any thread. */
+  boolean hasEverLostData() {
+    return hasEverLostData;
+  }
+
+  /**
+   * Records that the directory lacks data that the node had stored. An empty file needs no block.
+   */
+  void recordDataLoss() throws IOException {
+    if (!hasEverLostData) {
+      disk.createFile(dataLossFile).close();
+      disk.syncDirectory(directory);
+      hasEverLostData = true;
+    }
   }
 
   long getFreeBytes() throws IOException {

@@ -52,10 +52,12 @@ final class ServiceChecker {
     Map<Integer, Long> lags = new TreeMap<>();
     Map<Long, CommitWait> waits = new TreeMap<>();
     boolean isBlocked = false;
+    boolean hasLostOnlyCopy = false;
     for (Bucket bucket : shard.getBuckets()) {
       Replica replica = bucket.getReplica();
       boolean isLeaderless = replica.getLeaderId() == NodeInfo.NO_NODE;
       isBlocked |= isLeaderless && replica.isRecovering();
+      hasLostOnlyCopy |= replica.hasLostOnlyCopy();
       long lagMillis = replica.isLeader() || isLeaderless ? pollLagMillis(bucket.getLagMeter()) : 0;
       if (lagMillis > maxLagMillis) {
         lags.merge(bucket.getTable().id(), lagMillis, Math::max);
@@ -94,7 +96,7 @@ final class ServiceChecker {
             .map(Map.Entry::getKey)
             .toList(),
         getOverdueStallMillis(shard.getWal()),
-        List.of());
+        hasLostOnlyCopy ? List.of(ServiceReport.Condition.SOLE_REPLICA_LOST) : List.of());
   }
 
   /** A measurement reads the age of a change from before the restart, for the next report. */

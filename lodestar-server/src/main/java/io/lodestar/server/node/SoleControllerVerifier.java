@@ -56,12 +56,7 @@ final class SoleControllerVerifier {
       node.controlLoop().schedule(RETRY_DELAY_NANOS, this::verifyMetadata);
       return;
     }
-    // A cluster without tables, or of release 0.2.0, may not have written the store's identity.
-    CompletableFuture<Empty> mounted =
-        cache.getMetadata().tables().isEmpty() || cache.mayBeRolledBack()
-            ? completedFuture(Empty.INSTANCE)
-            : registry.checkMounted(cache.getMetadata().clusterId());
-    mounted
+    checkMounted()
         .thenCompose(_ -> listRegisteredPeers())
         .thenCompose(this::fetchFromPeers)
         .whenComplete(
@@ -98,6 +93,18 @@ final class SoleControllerVerifier {
 
   void stop() {
     stopped = true;
+  }
+
+  /**
+   * A cluster without tables may have changed its 'blob.location'. Like a sole seed with an empty
+   * disk, it can then only listen for its peers.
+   */
+  private CompletableFuture<Empty> checkMounted() {
+    CompletableFuture<Empty> mounted = registry.checkMounted(cache.getMetadata().clusterId());
+    return cache.getMetadata().tables().isEmpty()
+        ? mounted.exceptionallyCompose(
+            _ -> Futures.sleep(node.controlLoop(), SeedAnnouncer.LISTENING_NANOS))
+        : mounted;
   }
 
   private boolean isSoleHost() {

@@ -3,6 +3,8 @@ package io.lodestar.server.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.memory.MemoryPool;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
@@ -20,14 +22,20 @@ import io.lodestar.storage.index.IndexFactory;
 import io.lodestar.storage.index.IndexOptions;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.SharedWal;
+import io.lodestar.storage.wal.UnreadableWalException;
 import io.lodestar.storage.wal.Wal;
 import io.lodestar.storage.wal.WalConfig;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens the WALs, indexes and replica hosts of a node, in parallel. */
 final class StorageOpener {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageOpener.class);
   private static final int CONTROLLER_SEGMENT_BYTES = 1 << 20;
   private static final long CONTROLLER_WAL_MAX_BYTES = 1L << 40;
   private static final long CONTROLLER_CACHE_BYTES = 8 << 20;
@@ -123,27 +131,63 @@ final class StorageOpener {
         .thenApplyAsync(_ -> wal, loop);
   }
 
+  /** The read error may be temporary, so the WAL is kept unless no group needs it. */
+  private CompletableFuture<Empty> discardWal(
+      int endpoint, WalConfig walConfig, UnreadableWalException cause) {
+    return completedFuture(Empty.INSTANCE)
+        .thenComposeAsync(
+            _ -> new PeerQuorumChecker(node, cache, endpoint).checkGroups(), node.controlLoop())
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new IOException(
+                        "%s. The WAL is kept, because other nodes cannot replace it (%s). Start the nodes that are down, or repair the disk, and then start this node again"
+                            .formatted(
+                                cause.getMessage(), RpcException.from(failure).getMessage()))))
+        .thenCompose(_ -> cache.markRolledBack())
+        .thenCompose(
+            _ ->
+                Futures.callBlocking(
+                    executor,
+                    node.controlLoop(),
+                    () -> {
+                      LOG.error("Rebuilding a WAL from other nodes: {}", cause.getMessage());
+                      SharedWal.deleteSegments(walConfig, resources.diskScheduler());
+                      return Empty.INSTANCE;
+                    }));
+  }
+
   /** Called on {@code loop}. */
   private CompletableFuture<ReplicatedLog> openLog(
       EventLoop loop, int endpoint, WalConfig walConfig, ReplicationMemory memory) {
     Environment environment = resources.environment();
     long startId = loop.getRandom().nextLong();
     var identity = new ShardIdentity(node.metadata().get().clusterId(), node.self(), endpoint);
-    return Futures.callBlocking(
-            executor,
-            loop,
-            () ->
-                SharedWal.open(
-                    walConfig,
-                    resources.diskScheduler(),
-                    resources
-                        .witnesses()
-                        .apply(walConfig.directory())
-                        .withOwner(identity.clusterId(), node.self().id(), endpoint),
-                    environment,
-                    loop,
-                    startId))
-        .thenCompose(wal -> wal.hasLostData() ? recordDataLoss(wal, loop) : completedFuture(wal))
+    Callable<Wal> walOpener =
+        () ->
+            SharedWal.open(
+                walConfig,
+                resources.diskScheduler(),
+                resources
+                    .witnesses()
+                    .apply(walConfig.directory())
+                    .withOwner(identity.clusterId(), node.self().id(), endpoint),
+                environment,
+                loop,
+                startId);
+    return Futures.callBlocking(executor, loop, walOpener)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof UnreadableWalException cause
+                    ? discardWal(endpoint, walConfig, cause)
+                        .thenComposeAsync(
+                            _ -> Futures.callBlocking(executor, loop, walOpener), loop)
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(
+            wal ->
+                wal.hasLostData() || !wal.getOutdatedGroupIds().isEmpty()
+                    ? recordDataLoss(wal, loop)
+                    : completedFuture(wal))
         .thenApply(
             wal ->
                 new ReplicatedLog(

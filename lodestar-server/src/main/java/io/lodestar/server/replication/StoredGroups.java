@@ -32,11 +32,19 @@ final class StoredGroups {
       if (!GroupIds.isCompanion(log.getGroupId())
           && GroupStateCodec.decodeTombstone(log.getHardState()) == null) {
         HardState state = GroupStateCodec.decodeHardState(log.getHardState());
-        log.setHardState(GroupStateCodec.encodeHardState(state.markRecovering(wal.hasLostData())));
+        log.setHardState(
+            GroupStateCodec.encodeHardState(state.markRecovering(hasLostData(log.getGroupId()))));
       }
     }
     wal.markCurrent();
     wal.sync(() -> {});
+  }
+
+  private boolean hasLostData(long groupId) {
+    Set<Long> outdatedIds = wal.getOutdatedGroupIds();
+    return wal.hasLostData()
+        || outdatedIds.contains(groupId)
+        || (groupId == TableWatermark.GROUP_ID && !outdatedIds.isEmpty());
   }
 
   /** Returns the log of a replica, creating an empty one in place of none or of a tombstone. */

@@ -16,6 +16,7 @@ public final class TableWatermark {
   static final long GROUP_ID = GroupIds.of(0, Integer.MAX_VALUE);
 
   private final Wal wal;
+  private boolean hasEarlierDataLoss;
 
   public TableWatermark(Wal wal) {
     this.wal = wal;
@@ -25,6 +26,28 @@ public final class TableWatermark {
   public boolean isTableNew(int tableId) {
     HardState state = readState();
     return !state.dataLost() && tableId > state.commitIndex();
+  }
+
+  /** Reports that the node has lost data at some time, so a missing watermark is no first start. */
+  public void markEarlierDataLoss() {
+    hasEarlierDataLoss = true;
+  }
+
+  /**
+   * Returns whether the node may have lost a replica of {@code groupId}. That is stored with the
+   * group, because the watermark shows it only until the metadata is current.
+   */
+  public boolean recordPossibleLoss(long groupId) {
+    GroupLog log = wal.getGroup(groupId);
+    if (log != null && log.getHardState().length > 0) {
+      return GroupStateCodec.decodeTombstone(log.getHardState()) == null
+          && GroupStateCodec.decodeHardState(log.getHardState()).dataLost();
+    }
+    if (!hasEarlierDataLoss || !readState().dataLost()) {
+      return false;
+    }
+    storeState(groupId, HardState.INITIAL);
+    return true;
   }
 
   /** Passes that proof to {@code replica}, whose table {@link #isTableNew}. */
@@ -72,10 +95,14 @@ public final class TableWatermark {
             isUnproven,
             Math.max(minTableId, stored.commitIndex()));
     if (!state.equals(stored)) {
-      GroupLog log = wal.getGroup(GROUP_ID);
-      (log == null ? wal.createGroup(GROUP_ID) : log)
-          .setHardState(GroupStateCodec.encodeHardState(state));
+      storeState(GROUP_ID, state);
       wal.sync(() -> {});
     }
+  }
+
+  private void storeState(long groupId, HardState state) {
+    GroupLog log = wal.getGroup(groupId);
+    (log == null ? wal.createGroup(groupId) : log)
+        .setHardState(GroupStateCodec.encodeHardState(state));
   }
 }

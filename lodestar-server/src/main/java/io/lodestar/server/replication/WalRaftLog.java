@@ -38,6 +38,12 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public void setHardState(HardState hardState) {
+    HardState stored = getHardState();
+    if (!hardState.recovering()
+        || hardState.term() != stored.term()
+        || hardState.votedFor() != stored.votedFor()) {
+      log.recordParticipation();
+    }
     log.setHardState(GroupStateCodec.encodeHardState(hardState));
   }
 
@@ -120,6 +126,7 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public void append(long index, Entry entry) {
+    log.recordParticipation();
     log.append(index, entry.term(), entry.type(), entry.payload());
   }
 

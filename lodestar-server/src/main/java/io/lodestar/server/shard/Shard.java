@@ -267,6 +267,11 @@ public final class Shard {
     host.markPlacementsCurrent();
   }
 
+  /** See {@link TableWatermark#markEarlierDataLoss}. Precedes {@link #updateMetadata}. */
+  public void markEarlierDataLoss() {
+    watermark.markEarlierDataLoss();
+  }
+
   /** See {@link ReplicaHost#confirmDisk}. */
   public void confirmDisk(Runnable onDurable) {
     if (!closed) {
@@ -338,12 +343,20 @@ public final class Shard {
         }
         // Once the metadata is current, a stored group that is not open is a tombstone.
         boolean isEmpty = wal.getGroup(groupId) == null || isMetadataCurrent();
+        // The controller may have missed the leader of a group that it still calls new.
+        boolean isLost = placement.bootstrap() && watermark.recordPossibleLoss(groupId);
         bucket =
             host.openReplica(
                 groupId,
-                placement,
+                isLost
+                    ? new Placement(
+                        placement.version(),
+                        placement.voters(),
+                        placement.leaving(),
+                        /* bootstrap= */ false)
+                    : placement,
                 replica -> new Bucket(context, table.info(), GroupIds.getBucket(groupId), replica));
-        if (isEmpty) {
+        if (isEmpty && !isLost) {
           classifyEmptyReplica(bucket, placement);
         }
         buckets.put(groupId, bucket);

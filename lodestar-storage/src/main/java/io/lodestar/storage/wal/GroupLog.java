@@ -76,6 +76,12 @@ public interface GroupLog {
    */
   long getLastExpiredIndex(long retainedBytes);
 
+  /**
+   * Records, with the sync of the next change, that the group relies on this log. See {@link
+   * Wal#getOutdatedGroupIds}.
+   */
+  void recordParticipation();
+
   /** Returns the bytes that the entries occupy in the WAL. */
   long getSizeBytes();
 

@@ -77,6 +77,10 @@ final class SegmentFiles {
     return executor;
   }
 
+  WalId getWalId() {
+    return new WalId(disk, directory);
+  }
+
   SpaceReserve getReserve() {
     return reserve;
   }
@@ -106,6 +110,24 @@ final class SegmentFiles {
 
   DiskFile openSegment(int sequence) throws IOException {
     return disk.openFile(getSegmentPath(sequence));
+  }
+
+  /** Fills the start of {@code target} from {@code file}, the segment with {@code sequence}. */
+  void readSegment(int sequence, DiskFile file, int offset, byte[] target, int length)
+      throws UnreadableWalException {
+    try {
+      file.read(offset, target, 0, length);
+    } catch (IOException e) {
+      throw new UnreadableWalException(getSegmentPath(sequence), offset, e);
+    }
+  }
+
+  /** Deletes the oldest first, so that an interruption leaves a WAL that recovery finds damaged. */
+  void deleteSegments() throws IOException {
+    for (int sequence : scanDirectory()) {
+      disk.deleteFile(getSegmentPath(sequence));
+      syncDirectory();
+    }
   }
 
   /** Durably creates a segment. Its header is synced before it gets its name. */

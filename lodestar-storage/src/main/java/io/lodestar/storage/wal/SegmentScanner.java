@@ -7,6 +7,8 @@ import java.io.IOException;
 final class SegmentScanner {
   private static final int WINDOW_BYTES = 1 << 20;
 
+  private final SegmentFiles files;
+  private final int sequence;
   private final DiskFile file;
   private final long salt;
   private final int limit;
@@ -17,7 +19,9 @@ final class SegmentScanner {
   private int endOffset = SegmentHeader.SIZE;
 
   /** Scans no further than {@code maxLength} and the end of the file. */
-  SegmentScanner(WalSegment segment, int maxLength) throws IOException {
+  SegmentScanner(SegmentFiles files, WalSegment segment, int maxLength) throws IOException {
+    this.files = files;
+    this.sequence = segment.header.sequence();
     this.file = segment.getFile();
     this.salt = segment.salt;
     this.limit = (int) Math.min(maxLength, file.getSize());
@@ -66,7 +70,7 @@ final class SegmentScanner {
       if (windowLength > window.length) {
         window = new byte[windowLength];
       }
-      file.read(offset, window, 0, windowLength);
+      files.readSegment(sequence, file, offset, window, windowLength);
       windowOffset = offset;
       windowEnd = offset + windowLength;
     }

@@ -16,6 +16,8 @@ final class SharedGroupLog implements GroupLog {
   private final SegmentLog log;
   private final EntryCache cache;
   private final EntryReader reader;
+  private final Witness witness;
+  private boolean isParticipationRecorded;
   private long sizeBytes;
   private int maxEntryBytes;
 
@@ -24,7 +26,9 @@ final class SharedGroupLog implements GroupLog {
 
   private boolean dropped;
 
-  SharedGroupLog(GroupState state, SegmentLog log, EntryCache cache, EntryReader reader) {
+  SharedGroupLog(
+      GroupState state, SegmentLog log, EntryCache cache, EntryReader reader, Witness witness) {
+    this.witness = witness;
     this.state = state;
     this.entries = state.entries;
     this.log = log;
@@ -53,6 +57,14 @@ final class SharedGroupLog implements GroupLog {
     state.hardState = hardState;
     state.hardStatePosition = position;
     accountHardState(1);
+  }
+
+  @Override
+  public void recordParticipation() {
+    if (!isParticipationRecorded) {
+      isParticipationRecorded = true;
+      witness.recordParticipation(state.groupId);
+    }
   }
 
   @Override

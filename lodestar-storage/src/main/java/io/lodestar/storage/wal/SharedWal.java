@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ public final class SharedWal implements Wal {
   private final SegmentCollector collector;
   private final Long2ObjectAVLTreeMap<SharedGroupLog> groups = new Long2ObjectAVLTreeMap<>();
   private final boolean hasLostData;
+  private final Set<Long> outdatedGroupIds;
   private volatile boolean closed;
 
   private SharedWal(
@@ -55,6 +57,7 @@ public final class SharedWal implements Wal {
     log = recovery.log();
     reserve = files.getReserve();
     hasLostData = recovery.hasLostData();
+    outdatedGroupIds = recovery.outdatedGroupIds();
     cache = new EntryCache(config.cacheMemory());
     this.files = files;
     fileExecutor = files.getExecutor();
@@ -110,6 +113,11 @@ public final class SharedWal implements Wal {
     return wal;
   }
 
+  /** Deletes all logs of a WAL that is not open. Blocks. */
+  public static void deleteSegments(WalConfig config, DiskScheduler scheduler) throws IOException {
+    new SegmentFiles(scheduler, config).deleteSegments();
+  }
+
   @Override
   public @Nullable GroupLog getGroup(long groupId) {
     return groups.get(groupId);
@@ -153,6 +161,11 @@ public final class SharedWal implements Wal {
   @Override
   public boolean hasLostData() {
     return hasLostData;
+  }
+
+  @Override
+  public Set<Long> getOutdatedGroupIds() {
+    return outdatedGroupIds;
   }
 
   @Override
@@ -202,7 +215,7 @@ public final class SharedWal implements Wal {
   }
 
   private SharedGroupLog addGroup(GroupState state) {
-    var group = new SharedGroupLog(state, log, cache, reader);
+    var group = new SharedGroupLog(state, log, cache, reader, witness);
     groups.put(state.groupId, group);
     return group;
   }
@@ -219,11 +232,7 @@ public final class SharedWal implements Wal {
           try {
             files.close();
             witness.close();
-            for (WalSegment segment : segments) {
-              if (segment.file != null) {
-                segment.getFile().close();
-              }
-            }
+            WalSegment.closeFiles(segments);
           } catch (IOException e) {
             LOG.warn("Cannot close the WAL in {}", config.directory(), e);
           }

@@ -1,6 +1,7 @@
 package io.lodestar.storage.wal;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,12 @@ public interface Wal {
    * reboot, which only leaves it unproven, synced changes are then known to be missing.
    */
   boolean hasLostData();
+
+  /**
+   * Returns the groups in which the node has taken part with another WAL since it did with this
+   * one, which has therefore lost their data. It is empty if the WAL was proven current.
+   */
+  Set<Long> getOutdatedGroupIds();
 
   /** Writes a new witness with the next sync, after the changes made so far are durable. */
   void markCurrent();

@@ -18,7 +18,11 @@ import org.slf4j.LoggerFactory;
 /** Replays the segments at startup, and decides whether they are proven to be current. */
 final class WalRecovery {
   record Result(
-      SegmentLog log, Collection<GroupState> groups, boolean isCurrent, boolean hasLostData) {}
+      SegmentLog log,
+      Collection<GroupState> groups,
+      boolean isCurrent,
+      boolean hasLostData,
+      Set<Long> outdatedGroupIds) {}
 
   /** Positions that once held synced records and hold none now. The end is exclusive. */
   private record Damage(long startPosition, long endPosition) {}
@@ -47,7 +51,13 @@ final class WalRecovery {
       if (i > 0 && sequences.get(i - 1) != sequence - 1) {
         addDamage(segments.getLast().getEndPosition(), WalSegment.toPosition(sequence, 0));
       }
-      replaySegment(sequence, hasSuccessor ? readHeader(sequence + 1) : null);
+      try {
+        replaySegment(sequence, hasSuccessor ? readHeader(sequence + 1) : null);
+      } catch (UnreadableWalException e) {
+        // The caller may delete the segments, which frees their space only once they are closed.
+        WalSegment.closeFiles(segments);
+        throw e;
+      }
     }
     LongSortedSet damagedGroupIds = replayer.removeDamagedGroups();
     boolean isIntact =
@@ -62,6 +72,13 @@ final class WalRecovery {
           damagedGroupIds);
     }
     witness.migrateLegacyFile(this::hasStartId);
+    long walId = segments.isEmpty() ? WalId.NONE : files.getWalId().readId();
+    Witness.State stateAtPath = witness.read();
+    // A trial run of a copy at another path leaves the original unproven, but not unusable.
+    Witness.State ownState =
+        stateAtPath != null && isConfirmedBy(stateAtPath)
+            ? stateAtPath
+            : witness.readStateById(walId);
     witness.claimOwner();
     witness.recordStart(
         segments.isEmpty()
@@ -70,23 +87,36 @@ final class WalRecovery {
                 segments.getLast().header.startId(), segments.getLast().getEndPosition()),
         startId);
     Witness.State state = witness.read();
-    long provenStartId = isIntact && state != null && isConfirmedBy(state) ? state.startId() : 0;
     // A WAL that is ahead of the witness has run without it, as on another machine.
+    Witness.State required = ownState != null ? ownState : state;
     boolean isBehind =
-        state != null
-            && (segments.isEmpty() || segments.getLast().getEndPosition() < state.position());
+        required != null
+            && (segments.isEmpty() || segments.getLast().getEndPosition() < required.position());
     boolean hasLostData = !isIntact || isBehind;
+    long provenStartId =
+        !hasLostData && state != null && isConfirmedBy(state) ? state.startId() : 0;
     if (hasLostData) {
       witness.recordDataLoss();
     } else if (provenStartId == 0) {
       witness.delete();
     }
 
+    boolean isReplacement = hasLostData || segments.isEmpty();
+    if (isReplacement || walId == WalId.NONE) {
+      walId = files.getWalId().replaceId(startId);
+    }
+    Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement);
+
     var log = new SegmentLog(config.segmentSize(), addActiveSegment(startId, provenStartId));
     if (!isIntact) {
       recordDamage(log, damagedGroupIds);
     }
-    return new Result(log, replayer.getGroups(), provenStartId != 0, hasLostData);
+    return new Result(
+        log,
+        replayer.getGroups(),
+        provenStartId != 0,
+        hasLostData,
+        provenStartId != 0 ? Set.of() : outdatedGroupIds);
   }
 
   private boolean hasStartId(long startId) {
@@ -112,7 +142,7 @@ final class WalRecovery {
         return null;
       }
       byte[] bytes = new byte[SegmentHeader.SIZE];
-      file.read(0, bytes, 0, bytes.length);
+      files.readSegment(sequence, file, 0, bytes, bytes.length);
       SegmentHeader header = SegmentHeader.decode(bytes);
       return header != null && header.sequence() == sequence ? header : null;
     }
@@ -128,7 +158,7 @@ final class WalRecovery {
     }
     // Only the successor's header says where a segment ends. Without one, the tail may be torn.
     int length = successor != null ? successor.previousLength() : findTailEnd(segment);
-    var scanner = new SegmentScanner(segment, length);
+    var scanner = new SegmentScanner(files, segment, length);
     while (scanner.findNextRecord()) {
       long position = WalSegment.toPosition(sequence, scanner.getOffset());
       addDamage(segment.getEndPosition(), position);
@@ -152,8 +182,8 @@ final class WalRecovery {
    * previous one is durable, so an earlier gap is corruption, and only this one can be a torn
    * write.
    */
-  private static int findTailEnd(WalSegment segment) throws IOException {
-    var scanner = new SegmentScanner(segment, Integer.MAX_VALUE);
+  private int findTailEnd(WalSegment segment) throws IOException {
+    var scanner = new SegmentScanner(files, segment, Integer.MAX_VALUE);
     int lastFlushStart = SegmentHeader.SIZE;
     int tailEnd = SegmentHeader.SIZE;
     while (scanner.findNextRecord()) {

@@ -1,6 +1,8 @@
 package io.lodestar.storage.wal;
 
 import io.lodestar.storage.disk.DiskFile;
+import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,5 +50,13 @@ final class WalSegment {
 
   static int getOffset(long position) {
     return (int) position;
+  }
+
+  static void closeFiles(List<WalSegment> segments) throws IOException {
+    for (WalSegment segment : segments) {
+      if (segment.file != null) {
+        segment.getFile().close();
+      }
+    }
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ public final class Witness {
   /** If set, no file is accessed, and the witness is always absent. */
   private final boolean disabled;
 
+  /** A copy of this witness that is named by the {@link WalId}, and so is found from any path. */
+  private @Nullable Witness copyById;
+
+  private volatile @Nullable ParticipationList participation;
   private @Nullable State lastState;
   private @Nullable DiskFile file;
   private boolean revoked;
@@ -219,6 +224,48 @@ public final class Witness {
     starts.delete();
   }
 
+  /** Returns the last state of the WAL with {@code walId} at any path, or null if it is unknown. */
+  synchronized @Nullable State readStateById(long walId) throws IOException {
+    Witness copy = findCopyById(walId);
+    return copy == null ? null : copy.read();
+  }
+
+  /**
+   * Sets the id under which the following syncs are recorded.
+   *
+   * @param isReplacement whether the WAL is empty or has lost data
+   * @return the groups in which another WAL of the owner has taken part since this one did
+   */
+  synchronized Set<Long> adoptWalId(long walId, boolean isReplacement) throws IOException {
+    copyById = findCopyById(walId);
+    if (copyById == null || ownerFile == null) {
+      return Set.of();
+    }
+    Path listFile = ownerFile.resolveSibling(ownerFile.getFileName() + "-groups");
+    if (!isReplacement && !disk.exists(listFile)) {
+      return Set.of();
+    }
+    var list = new ParticipationList(disk, listFile, walId);
+    list.createFile();
+    participation = list;
+    return list.listGroupsOfOtherWals();
+  }
+
+  /** Takes effect with the next {@link #write}. It does not wait for one in progress. */
+  void recordParticipation(long groupId) {
+    ParticipationList list = participation;
+    if (list != null) {
+      list.addGroup(groupId);
+    }
+  }
+
+  private @Nullable Witness findCopyById(long walId) {
+    return disabled || ownerFile == null || walId == WalId.NONE
+        ? null
+        : new Witness(
+            disk, ownerFile.resolveSibling("%s-%016x".formatted(ownerFile.getFileName(), walId)));
+  }
+
   /** Returns null if the witness is absent or damaged. */
   synchronized @Nullable State read() throws IOException {
     byte[] content = !disabled && disk.exists(path) ? disk.readFile(path) : new byte[0];
@@ -232,6 +279,13 @@ public final class Witness {
   }
 
   synchronized void write(State state) throws IOException {
+    ParticipationList list = participation;
+    if (list != null) {
+      list.writePendingEntries();
+    }
+    if (copyById != null) {
+      copyById.write(state);
+    }
     if (disabled || revoked) {
       return;
     }
@@ -287,6 +341,9 @@ public final class Witness {
   }
 
   synchronized void close() throws IOException {
+    if (copyById != null) {
+      copyById.close();
+    }
     DiskFile openFile = file;
     file = null;
     if (openFile != null) {

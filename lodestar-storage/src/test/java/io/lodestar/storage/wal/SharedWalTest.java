@@ -3,7 +3,6 @@ package io.lodestar.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -71,23 +70,6 @@ class SharedWalTest {
         .hasMessageContaining("entry 2 of group 1 is damaged")
         .hasMessageEndingWith(fixture.listSegments().getFirst().toString());
     assertThat(fixture.witnessDisk.listAllFiles()).isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "unreadable-wal-sector-blocks-start", symptom = "Input/output error")
-  void startsDespitePersistentReadError() throws IOException {
-    failReads(fillThreeSegments().get(1));
-
-    fixture.open();
-
-    assertThat(fixture.wal.hasLostData()).isTrue();
-    assertThat(fixture.wal.isCurrent()).isFalse();
-    fixture.wal.markCurrent();
-    fixture.appendEntries(fixture.wal.createGroup(2), 1, 10);
-    fixture.sync();
-    fixture.disk.setFaultInjector(MemoryDisk.FaultInjector.NONE);
-    fixture.open();
-    assertThat(fixture.readGroups()).containsKey(2L);
   }
 
   @Test
@@ -246,8 +228,8 @@ class SharedWalTest {
       fixture.environment.runOneSecond();
     }
     assertThat(fixture.disk.listAllFiles())
-        .as("the active segment, two spare files and the reserve")
-        .hasSize(4);
+        .as("the active segment, two spare files, the reserve and the id")
+        .hasSize(5);
   }
 
   @Test

@@ -142,7 +142,6 @@ class WitnessTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "backup-at-another-path-hides-loss", symptom = "the loss is not detected")
   void backupAtAnotherPathHasLostData() throws IOException {
     openAtOriginalPath();
     markCurrent(fixture);
@@ -153,6 +152,29 @@ class WitnessTest {
     fixture.open(
         new Witness(fixture.witnessDisk, Path.of("/shm/copy")).withOwner(CLUSTER_ID, 1, 0));
     assertThat(fixture.wal.hasLostData()).as("the loss is not detected").isTrue();
+  }
+
+  @Test
+  void originalIsOnlyUnprovenAfterStartOnItsBackup() throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    MemoryDisk backup = fixture.disk.copy();
+    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
+    fixture.sync();
+    MemoryDisk original = fixture.disk;
+    fixture.disk = backup;
+    openAtOriginalPath();
+    fixture.wal.createGroup(2).recordParticipation();
+    markCurrent(fixture);
+
+    fixture.disk = original;
+    for (int start = 0; start < 2; start++) {
+      openAtOriginalPath();
+
+      assertThat(fixture.wal.isCurrent()).isFalse();
+      assertThat(fixture.wal.hasLostData()).isFalse();
+      assertThat(fixture.wal.getOutdatedGroupIds()).containsExactly(2L);
+    }
   }
 
   /** Appends to a copy of the WAL, and then opens the original again. */

@@ -83,9 +83,62 @@ class FormerSoleVoterScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "sole-voter-trusts-empty-registry", symptom = "the old disk leads")
   void backupOfEarlierReleaseLeadsNothingWithoutBlobStore() throws IOException {
     backupFromBeforeTheClusterGrewLeadsNothing("both");
+  }
+
+  @Test
+  void backupWithoutTablesHearsItsPeersWithoutBlobStore() {
+    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sole-voter-trusts-empty-registry", symptom = "the old disk leads")
+  void backupWithoutTablesWaitsForUnreachablePeersWithoutBlobStore() {
+    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ true);
+  }
+
+  private static void assertBackupWithoutTablesDoesNotLead(boolean isPartitioned) {
+    var simulation = new Simulation(1);
+    var cluster = new SimulatedCluster(simulation, 1, Map.of());
+    cluster.awaitHealthy();
+    SimulatedNode seed = cluster.getNode(1);
+    MemoryDisk backup = seed.getDisk().copy();
+    cluster.addNodeThroughSoleSeed();
+    cluster.addNodeThroughSoleSeed();
+    cluster.pollUntil("the controller has three replicas", () -> cluster.isFullyReplicated(3));
+    seed.cutPower(/* keepsWitness= */ false);
+    seed.replaceDisk(backup);
+    seed.mountBlobs(new MemoryFileIO());
+    if (isPartitioned) {
+      cluster.partitionFromNodes(seed);
+    }
+
+    seed.start();
+
+    for (int step = 0; step < 1000; step++) {
+      simulation.runFor(Duration.ofMillis(10));
+      assertThat(
+              seed.findReplica(GroupIds.CONTROLLER)
+                  .filter(Replica::isLeader)
+                  .filter(replica -> replica.getCommittedConfiguration().voters().size() == 1))
+          .as("the old disk leads")
+          .isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rebooted-sole-replica-waits", symptom = "the rebooted bucket's leader")
+  void onlyNodeServesAfterRebootDuringBlobOutage() {
+    workload.writeToEveryBucket();
+    first.cutPower(/* keepsWitness= */ false);
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    first.start();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.findLeader(workload.getGroupId(0)))
+        .as("the rebooted bucket's leader")
+        .isPresent();
   }
 
   @Test

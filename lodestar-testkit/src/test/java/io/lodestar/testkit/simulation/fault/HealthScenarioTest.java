@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -95,9 +94,6 @@ class HealthScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "intact-sole-replica-reported-as-lost",
-      symptom = "the status of an intact replica.*Node 3 has lost the only replica")
   void intactSoleReplicaIsNotReportedAsLost() throws IOException {
     var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
     var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 1));
@@ -118,9 +114,6 @@ class HealthScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "sole-node-waits-for-unwritten-identity",
-      symptom = "the sole controller has no leader")
   void soleNodeServesAfterRebootIfItsFirstTableWasCreatedDuringBlobOutage() {
     var simulation = new Simulation(1);
     var cluster = new SimulatedCluster(simulation, 1, Map.of());

@@ -7,7 +7,6 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -43,9 +42,6 @@ class KnownLossScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "replaced-disk-returns-hides-loss",
-      symptom = "the bucket serves from outdated disks")
   void formerDisksDoNotServeAfterTheirReplacementsAcknowledgedWrites() {
     Workload workload = Workload.createOnHealthyCluster(cluster, 1, 3);
     workload.writeToEveryBucket();
@@ -58,12 +54,38 @@ class KnownLossScenarioTest {
     third.kill();
     workload.writeToEveryBucket();
 
+    List<MemoryDisk> replacements = majority.stream().map(SimulatedNode::getDisk).toList();
     majority.forEach(node -> node.replaceDisk(formerDisks.get(node.getId() - 1)));
     cluster.getNodes().forEach(SimulatedNode::start);
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(cluster.findLeader(workload.getGroupId(0)))
         .as("the bucket serves from outdated disks")
         .isEmpty();
+
+    majority.forEach(node -> node.replaceDisk(replacements.get(node.getId() - 1)));
+    majority.forEach(SimulatedNode::start);
+    workload.verify();
+  }
+
+  @Test
+  void soleReplicaReturnsWithItsDiskAlthoughTheReplacementServedOtherGroups() {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 6, 1);
+    workload.await(
+        "the second table exists",
+        workload
+            .getAdminClient()
+            .createTableAsync(
+                TableSpec.of("replicated", Schema.parse("id INT", "id")).withBucketCount(6)));
+    workload.writeToEveryBucket();
+    MemoryDisk original = third.getDisk();
+    third.replaceDisk(new MemoryDisk());
+    third.start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    third.replaceDisk(original);
+    third.start();
+
+    workload.verify();
   }
 
   @Test
@@ -78,7 +100,6 @@ class KnownLossScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unreported-bucket-restarts-empty", symptom = "the emptied bucket serves")
   void emptyDisksDoNotStartBucketWhoseLeaderTheControllerMissed() {
     List<SimulatedNode> controllers = List.copyOf(cluster.getNodes());
     SimulatedNode fourth = cluster.addNode();
@@ -99,10 +120,20 @@ class KnownLossScenarioTest {
         "the bucket has committed an entry",
         () -> fourth.findReplica(groupId).orElseThrow().getCommitIndex() > 0);
 
+    MemoryDisk original = fourth.getDisk();
     fourth.replaceDisk(new MemoryDisk());
     cluster.getNodes().forEach(SimulatedNode::start);
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(cluster.findLeader(groupId)).as("the emptied bucket serves").isEmpty();
+
+    fourth.kill();
+    fourth.start();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findLeader(groupId)).as("the leader after another restart").isEmpty();
+
+    fourth.replaceDisk(original);
+    fourth.start();
+    cluster.pollUntil("the original disk serves", () -> cluster.findLeader(groupId).isPresent());
   }
 
   @Test

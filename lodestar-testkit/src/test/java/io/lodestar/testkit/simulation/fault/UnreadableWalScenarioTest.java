@@ -1,0 +1,74 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UnreadableWalScenarioTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, Map.of());
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data/controller", "/data/shard-0", "/data"})
+  void nodeRebuildsUnreadableWalFromItsPeers(String directory) {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 4, 3);
+    workload.writeToEveryBucket();
+
+    restartWithReadErrors(cluster.getNode(1), directory);
+
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getNode(1).isRunning()).isTrue();
+    cluster.awaitHealthy();
+    cluster.getNode(1).setDiskFault(MemoryDisk.FaultInjector.NONE);
+    cluster.getNode(2).kill();
+    workload.writeToEveryBucket();
+    cluster.getNode(2).start();
+    workload.verify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 2, /data/controller", "3, 2, /data/shard-0", "3, 3, /data", "1, 1, /data/shard-"})
+  void temporaryErrorDiscardsNothingThatGroupsNeed(
+      int replicaCount, int nodeCount, String directory) {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 4, replicaCount);
+    workload.writeToEveryBucket();
+    List<SimulatedNode> nodes = cluster.getNodes().subList(0, nodeCount);
+
+    nodes.forEach(node -> restartWithReadErrors(node, directory));
+
+    cluster.pollUntil("the starts fail", () -> nodes.stream().noneMatch(SimulatedNode::isRunning));
+    nodes.forEach(node -> node.setDiskFault(MemoryDisk.FaultInjector.NONE));
+    nodes.forEach(SimulatedNode::start);
+    workload.verify();
+  }
+
+  private static void restartWithReadErrors(SimulatedNode node, String pathPrefix) {
+    node.kill();
+    // A deleted file's bad sectors do not return with its name.
+    List<Path> files = new ArrayList<>(node.getDisk().listAllFiles());
+    files.removeIf(path -> !path.toString().matches(pathPrefix + ".*\\.wal"));
+    node.setHaltAllowed(true);
+    node.setDiskFault(
+        (operation, path) -> {
+          if (operation == MemoryDisk.Operation.DELETE) {
+            files.remove(path);
+          } else if (operation == MemoryDisk.Operation.READ && files.contains(path)) {
+            throw new IOException("Input/output error");
+          }
+        });
+    node.start();
+  }
+}
