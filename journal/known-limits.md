@@ -83,10 +83,11 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Import of pandas' extreme timestamps, Parquet's JSON type and `BYTE_STREAM_SPLIT` | Not examined yet |
 | `?` or `#` in `blob.location` | [Fixed](bug-question-mark-in-blob-location.md) |
 | A hedged upload completes after a purge | [Fixed](bug-hedged-put-revives-purged-table.md) |
-| Unbounded unpublished ranges, snapshots for followers and reports of nodes | [Fixed](size-limits.md); [open](bug-node-report-exceeds-frame.md) for the report in the status |
+| Unbounded unpublished ranges, snapshots for followers and reports of nodes | [Fixed](size-limits.md); [also](bug-node-report-exceeds-frame.md) for the report in the status |
 | Readers' column buffers | [Fixed](bug-column-buffers.md) |
 | Long responses to stalled HTTP clients | [Fixed](bug-http-multi-get-wide-rows-exhausts-heap.md) |
-| An index snapshot's copy of unflushed rows is outside the memory budget | Not examined yet |
+| An index snapshot's copy of unflushed rows is outside the memory budget | [Fixed](bug-snapshot-copy-outside-budget.md) |
+| `createTable` answers `UNAVAILABLE` after it has created the table | [Fixed](bug-created-table-reported-unavailable.md) |
 | No failure handler in a stream of history | [Fixed](bug-cold-stream-hangs-after-error.md) |
 | No failure handler in the continuous audit | Not examined yet |
 | No advice for a sole replica after its disk was replaced | [Fixed](bug-lost-sole-replica-has-no-advice.md) |

@@ -21,7 +21,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,11 @@ public final class HttpEndpoint implements AutoCloseable {
   private final Map<String, Route> routes = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
 
   private volatile boolean started;
+
+  /** Completes when the requests for {@link #heldPrefixes} stop waiting for the start. */
+  private final CompletableFuture<Boolean> holdEnd = new CompletableFuture<>();
+
+  private volatile List<String> heldPrefixes = List.of();
 
   /** Starts to listen on {@code address}. */
   public HttpEndpoint(Address address, TransportConfig transport) throws IOException {
@@ -100,6 +107,16 @@ public final class HttpEndpoint implements AutoCloseable {
    */
   public void markStarted() {
     started = true;
+    holdEnd.complete(true);
+  }
+
+  /**
+   * For the next {@code duration}, makes the requests below {@code prefixes} wait for {@link
+   * #markStarted} instead of failing. A load balancer may not have noticed a quick restart.
+   */
+  public void holdRequestsUntilStarted(List<String> prefixes, Duration duration) {
+    heldPrefixes = prefixes;
+    var unused = holdEnd.completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /**
@@ -108,6 +125,7 @@ public final class HttpEndpoint implements AutoCloseable {
    */
   public void drainRequests(Duration timeout) {
     listener.stopAccepting();
+    holdEnd.complete(true);
     drainer.drainRequests(timeout, limiter::hasChannels);
   }
 
@@ -144,6 +162,10 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private void dispatchRequest(HttpExchange exchange) throws IOException {
     String path = exchange.getUri().getRawPath();
+    if (!started && heldPrefixes.stream().anyMatch(path::startsWith)) {
+      limiter.checkRequestCount();
+      holdEnd.join();
+    }
     if (!started && !path.equals(HEALTH_PATH)) {
       throw new HttpException(503, "the node is starting");
     }

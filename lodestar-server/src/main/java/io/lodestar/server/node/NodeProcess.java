@@ -4,6 +4,7 @@ import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.history.blob.BlobStore;
+import io.lodestar.server.catalog.IcebergCatalog;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
@@ -17,6 +18,7 @@ import io.lodestar.storage.wal.Witness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess implements NodeListener {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(30);
+
+  /** After this time, a node that is still starting sends its HTTP clients to other nodes. */
+  private static final Duration STARTUP_HOLD_DURATION = Duration.ofSeconds(30);
 
   private final ServerConfig config;
   private final Consumer<StartupPhase> phaseConsumer;
@@ -148,8 +153,14 @@ final class NodeProcess implements NodeListener {
       throws IOException {
     var address =
         new Address(config.get(Settings.LISTEN_ADDRESS).host(), config.get(Settings.HTTP_PORT));
+    if (address.port() == 0) {
+      return null;
+    }
     try {
-      return address.port() == 0 ? null : new HttpEndpoint(address, transport);
+      var endpoint = new HttpEndpoint(address, transport);
+      endpoint.holdRequestsUntilStarted(
+          List.of("/v1/", IcebergCatalog.PATH), STARTUP_HOLD_DURATION);
+      return endpoint;
     } catch (IOException e) {
       throw new IOException(
           "cannot listen on " + address + " (setting 'http.port'): " + e.getMessage(), e);

@@ -18,7 +18,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,27 @@ class HttpEndpointTest {
     assertThat(sendRequest(newRequest("/v1/tables/stock")).statusCode()).isEqualTo(503);
     endpoint.markStarted();
     assertThat(sendRequest(newRequest("/v1/tables/stock")).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void holdsRequestUntilStartedOrUntilTheHoldEnds() throws Exception {
+    endpoint.close();
+    endpoint = new HttpEndpoint(new Address("127.0.0.1", 0), TransportConfig.DEFAULT);
+    endpoint.holdRequestsUntilStarted(List.of("/v1/"), Duration.ofHours(1));
+    var held =
+        client.sendAsync(newRequest("/v1/tables").build(), HttpResponse.BodyHandlers.ofString());
+
+    assertThat(sendRequest(newRequest("/ready")).statusCode()).isEqualTo(503);
+    assertThatThrownBy(() -> held.get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    endpoint.addHandler("/v1/tables", call -> call.sendText(200, "ok"));
+    endpoint.markStarted();
+    assertThat(held.join().body()).isEqualTo("ok");
+
+    endpoint.close();
+    endpoint = new HttpEndpoint(new Address("127.0.0.1", 0), TransportConfig.DEFAULT);
+    endpoint.holdRequestsUntilStarted(List.of("/v1/"), Duration.ofMillis(100));
+    assertThat(sendRequest(newRequest("/v1/tables")).statusCode()).isEqualTo(503);
   }
 
   @Test
