@@ -1,12 +1,14 @@
 """Settings and point-in-time joins for PySpark."""
 
+import contextlib
 import datetime
 import functools
 import re
 from collections.abc import Sequence
 from typing import Any
 
-from pyspark.sql import DataFrame, DataFrameReader, functions
+from pyspark.errors import AnalysisException
+from pyspark.sql import DataFrame, DataFrameReader, SparkSession, functions
 from pyspark.sql.types import TimestampType
 
 from lodestar_iceberg.keys import format_time
@@ -18,6 +20,8 @@ _TIME_TRAVEL_OPTIONS = (
 )
 # Only the catalog's views read tables under such names.
 _BASE_TABLE_NAME = re.compile(r"_(snapshot|bases)@\d+@[-0-9a-f]{36}")
+_OPTIONS_CLAUSE = re.compile(r"\bWITH\s*\(", re.IGNORECASE)
+_RELATION_WITH_OPTIONS = re.compile(r"UnresolvedRelation \[([^]]+)\], \[([^]]+)\]")
 
 
 def create_spark_settings(uri: str, catalog: str = "lodestar") -> dict[str, Any]:
@@ -92,21 +96,48 @@ def join_as_of(
 
 
 def _refuse_ignored_options() -> None:
-    """Wraps `DataFrameReader.table`: Spark drops a view's options before it asks the catalog."""
+    """Wraps both ways to read a view: Spark drops its options before it asks the catalog."""
     read_table = DataFrameReader.table
+    run_sql = SparkSession.sql
 
     @functools.wraps(read_table)
     def read_checked_table(self: DataFrameReader, tableName: str) -> DataFrame:
         result = read_table(self, tableName)
         names = list(filter(self._jreader.extraOptions().contains, _TIME_TRAVEL_OPTIONS))
-        if names and _BASE_TABLE_NAME.search(result._jdf.queryExecution().analyzed().toString()):
-            raise ValueError(
-                f"Spark ignores the options {names} on the view {tableName}; read `NAME@TIME` for"
-                " older rows, or NAME_changelog for changes"
-            )
+        if names:
+            _refuse_view(result, tableName, names)
         return result
 
+    @functools.wraps(run_sql)
+    def run_checked_sql(self: SparkSession, sqlQuery: str, *args: Any, **kwargs: Any) -> DataFrame:
+        # The check comes first, because a command such as INSERT runs at once.
+        if _OPTIONS_CLAUSE.search(sqlQuery):
+            _check_relations(self, sqlQuery)
+        return run_sql(self, sqlQuery, *args, **kwargs)
+
     DataFrameReader.table = read_checked_table  # type: ignore[method-assign]
+    SparkSession.sql = run_checked_sql  # type: ignore[method-assign]
+
+
+def _check_relations(session: SparkSession, query: str) -> None:
+    """Leaves an invalid query or an unknown table to Spark, which reports it."""
+    plan = ""
+    with contextlib.suppress(AnalysisException):
+        plan = session._jsparkSession.sessionState().sqlParser().parsePlan(query).toString()
+    for name_parts, options in _RELATION_WITH_OPTIONS.findall(plan):
+        keys = {option.partition("=")[0].lower() for option in options.split(", ")}
+        if names := [name for name in _TIME_TRAVEL_OPTIONS if name.lower() in keys]:
+            table_name = ".".join(map(_quote_name, name_parts.split(", ")))
+            with contextlib.suppress(AnalysisException):
+                _refuse_view(session.table(table_name), table_name, names)
+
+
+def _refuse_view(relation: DataFrame, table_name: str, option_names: list[str]) -> None:
+    if _BASE_TABLE_NAME.search(relation._jdf.queryExecution().analyzed().toString()):
+        raise ValueError(
+            f"Spark ignores the options {option_names} on the view {table_name}; read `NAME@TIME`"
+            " for older rows, or NAME_changelog for changes"
+        )
 
 
 def _format_micros(micros: int) -> str:

@@ -203,6 +203,25 @@ class EngineResultsIT {
         "read `NAME@TIME`");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT id FROM %s",
+    "WITH old AS (SELECT id FROM %s) FROM old",
+    "SELECT (SELECT max(id) FROM %s) id"
+  })
+  void pySparkSqlRefusesTimeTravelOptionsOnView(String query) throws IOException {
+    String expression = "spark.sql(\"" + query + "\")";
+    assertFails(
+        expression.formatted("lodestar.default.items WITH ('timestampAsOf' = '2020-01-01')"),
+        "read `NAME@TIME`");
+    assertThat(fetchIds(expression.formatted("lodestar.default.items WITH ('locality' = 'false')")))
+        .contains(3L);
+    String changelog =
+        "lodestar.default.items_changelog WITH ('versionAsOf' = '%d')"
+            .formatted(fetchSnapshotId("items"));
+    assertThat(fetchIds(expression.formatted(changelog))).contains(3L);
+  }
+
   @Test
   void pySparkAppliesTimeTravelOptionsToChangelog() throws IOException {
     Table table = createTable("travel", "id BIGINT");
@@ -219,8 +238,10 @@ class EngineResultsIT {
   void sparkSqlAppliesOrRefusesTimeTravelOptionsOnView() throws IOException {
     String query =
         "SELECT count(*) total FROM lodestar.default.items WITH ('timestampAsOf' = '2020-01-01')";
-    int total =
-        scripts.submitLine(python, "spark.sql(\"" + query + "\")").getFirst().path("total").asInt();
+    // Calls the JVM's session directly, as Scala and the spark-sql shell do.
+    String expression =
+        "[{'total': spark._jsparkSession.sql(\"" + query + "\").first().getLong(0)}]";
+    int total = scripts.submitLine(python, expression).getFirst().path("total").asInt();
     assertThat(total).withFailMessage("%d rows before the table existed", total).isZero();
   }
 
