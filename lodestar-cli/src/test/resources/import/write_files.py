@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+from datetime import date
 from decimal import Decimal
 from pathlib import Path
 
@@ -44,6 +45,32 @@ def write_arrow_files() -> None:
     )
 
 
+def write_rare_types() -> None:
+    columns = {
+        "id": [1, 2],
+        "seen": pa.array([2**63 - 1, 1 - 2**63], pa.timestamp("ns", "UTC")),
+        "note": pa.array(['{"a": 1}', None], pa.json_()),
+        "stock": [5, 6],
+    }
+    pq.write_table(
+        pa.table(columns),
+        DIRECTORY / "rare-types.parquet",
+        use_dictionary=False,
+        column_encoding={"stock": "BYTE_STREAM_SPLIT"},
+    )
+    times_type = pa.struct({"local": pa.timestamp("us"), "days": pa.list_(pa.date32())})
+    nested = {
+        "old_days": pa.array(
+            [{"key": {"days": [date(1500, 3, 1)]}}], pa.map_(pa.string(), times_type)
+        ),
+        "valid_times": pa.array([{"local": -(10**16), "days": [date(2027, 1, 1)]}], times_type),
+    }
+    pq.write_table(
+        pa.table(nested, metadata={"org.apache.spark.legacyDateTime": ""}),
+        DIRECTORY / "legacy-nested.parquet",
+    )
+
+
 def write_spark_files() -> None:
     spark = (
         SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false").getOrCreate()
@@ -65,4 +92,5 @@ def write_spark_files() -> None:
 
 
 write_arrow_files()
+write_rare_types()
 write_spark_files()

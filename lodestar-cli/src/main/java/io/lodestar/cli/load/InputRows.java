@@ -18,7 +18,12 @@ record InputRows(InputFile file, FieldSource fields, TextConverter converter, In
    */
   boolean readRow(RowBuilder row) throws IOException {
     return fields.readRow(
-        (column, value) -> row.set(column, convertValue(row.getSchema().getColumn(column), value)));
+        (index, field) -> {
+          if (field instanceof String text) {
+            NumberText.checkKeyNotation(row.getSchema(), index, text);
+          }
+          row.set(index, convertValue(row.getSchema().getColumn(index), field));
+        });
   }
 
   @Override

@@ -69,6 +69,7 @@ final class JsonSource implements FieldSource {
       presentColumns.set(index);
       if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && column.type().isNumeric()) {
         String text = parser.getText();
+        NumberText.checkKeyNotation(schema, index, text);
         NumberText.checkNotation(column, text, text.contains("e") || text.contains("E"));
       }
       sink.acceptField(

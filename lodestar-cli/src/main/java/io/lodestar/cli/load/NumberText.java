@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.cli.load.InputOptions.DecimalSeparator;
 import io.lodestar.cli.load.Spellings.Evidence;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.Schema;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -23,6 +25,7 @@ final class NumberText {
   private static final Pattern WITH_DECIMAL_POINT = compileSyntax(',', '.');
   private static final Pattern WITH_DECIMAL_COMMA = compileSyntax('.', ',');
   private static final Pattern NON_DIGIT = Pattern.compile("[^\\d+-]");
+  private static final Pattern POSITIVE_EXPONENT = Pattern.compile("\\d[eE]\\+?\\d");
   private static final int MAX_LENGTH = 400;
 
   private final @Nullable DecimalSeparator declared;
@@ -111,6 +114,18 @@ final class NumberText {
     checkArgument(
         !hasExponent || !isInteger(column),
         "column '%s' has the integer '%s' in scientific notation, in which a spreadsheet drops digits",
+        column.name(),
+        text);
+  }
+
+  /** Dropped digits would merge rows. Outside the key, 1.0E7 is how programs write an amount. */
+  static void checkKeyNotation(Schema schema, int columnIndex, String text) {
+    Column column = schema.getColumn(columnIndex);
+    checkArgument(
+        column.type().kind() != DataType.Kind.DECIMAL
+            || !schema.isKeyColumn(columnIndex)
+            || !POSITIVE_EXPONENT.matcher(text).find(),
+        "key column '%s' has '%s' in scientific notation, in which a spreadsheet drops digits",
         column.name(),
         text);
   }

@@ -23,11 +23,7 @@ final class ParquetChecksums {
   static void verifyPages(Path file, ParquetFooter footer) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       for (ColumnMetaData chunk : footer.listChunks()) {
-        // Some writers give 0 for a dictionary that does not exist.
-        long position =
-            chunk.getDictionary_page_offset() > 0
-                ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
-                : chunk.getData_page_offset();
+        long position = ParquetFooter.getStartPosition(chunk);
         verifyChunk(
             new BufferedInputStream(Channels.newInputStream(channel.position(position))), chunk);
       }

@@ -41,17 +41,30 @@ record ParquetFooter(FileMetaData metadata, long startPosition) {
         .toList();
   }
 
-  /** Returns the children of the schema's root. The footer lists the tree depth first. */
+  static long getStartPosition(ColumnMetaData chunk) {
+    // Some writers give 0 for a dictionary that does not exist.
+    return chunk.getDictionary_page_offset() > 0
+        ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
+        : chunk.getData_page_offset();
+  }
+
+  /** Returns the children of the schema's root. */
   List<SchemaElement> listFields() {
-    List<SchemaElement> fields = new ArrayList<>();
+    return listSubtrees().stream().map(List::getFirst).toList();
+  }
+
+  /** Returns each child of the root, followed by its descendants, depth first as in the footer. */
+  List<List<SchemaElement>> listSubtrees() {
+    List<List<SchemaElement>> subtrees = new ArrayList<>();
     int remainingCount = 0;
     for (SchemaElement element : metadata.getSchema().subList(1, metadata.getSchemaSize())) {
       if (remainingCount == 0) {
-        fields.add(element);
+        subtrees.add(new ArrayList<>());
         remainingCount = 1;
       }
+      subtrees.getLast().add(element);
       remainingCount += element.getNum_children() - 1;
     }
-    return fields;
+    return subtrees;
   }
 }

@@ -1,11 +1,14 @@
 package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.cli.sql.EmbeddedDatabase.escapePath;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Throwables;
 import io.lodestar.cli.sql.EmbeddedDatabase;
 import io.lodestar.cli.sql.ResultRows;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +16,8 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,12 +29,15 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +47,14 @@ import org.jspecify.annotations.Nullable;
  * pages of rows ahead.
  */
 final class ParquetSource implements FieldSource {
-  private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
   private static final Map<String, String> LENGTH_FUNCTIONS =
-      Map.of("VARCHAR", "strlen", "BLOB", "octet_length");
+      Map.of("VARCHAR", "strlen", "JSON", "strlen", "BLOB", "octet_length");
+  private static final Map<Object, Long> INFINITE_COUNTS =
+      Map.of(
+          Timestamps.toInstant(Long.MAX_VALUE),
+          Long.MAX_VALUE,
+          Timestamps.toInstant(-Long.MAX_VALUE),
+          -Long.MAX_VALUE);
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 6);
   private static final int PAGE_BYTES = 4 << 20;
@@ -99,6 +112,7 @@ final class ParquetSource implements FieldSource {
     }
     rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString();
     ParquetFooter footer = ParquetFooter.read(file);
+    checkEncodings(footer, matcher);
     ParquetChecksums.verifyPages(file, footer);
     rowCount = footer.metadata().getNum_rows();
     long byteCount =
@@ -170,19 +184,44 @@ final class ParquetSource implements FieldSource {
     }
   }
 
-  private static String escapePath(Path file) {
-    return GLOB_CHARACTER.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]");
-  }
-
   private static UnaryOperator<Object> createCorrection(
       SchemaElement field, LegacyCalendar calendar) {
     DecimalType wideType = WideDecimals.findType(field);
     if (wideType != null) {
       return value -> WideDecimals.decodeValue(wideType, (byte[]) value);
     }
-    return calendar.isUsedBy(field)
-        ? value -> calendar.rebaseValue(field.getName(), value)
-        : UnaryOperator.identity();
+    LogicalType type = requireNonNullElseGet(field.getLogicalType(), LogicalType::new);
+    if (type.isSetJSON() || field.getConverted_type() == ConvertedType.JSON) {
+      return Object::toString;
+    }
+    if (calendar.isUsedBy(field)) {
+      return value -> calendar.rebaseValue(field.getName(), value);
+    }
+    if (type.isSetTIMESTAMP() && !type.getTIMESTAMP().getUnit().isSetMICROS()) {
+      ChronoUnit unit =
+          type.getTIMESTAMP().getUnit().isSetNANOS() ? ChronoUnit.NANOS : ChronoUnit.MILLIS;
+      return value -> restoreExtremeTimestamp(value, unit);
+    }
+    return UnaryOperator.identity();
+  }
+
+  /** DuckDB takes the extreme counts for infinities, and does not convert them to microseconds. */
+  private static Object restoreExtremeTimestamp(Object value, ChronoUnit unit) {
+    Long count = INFINITE_COUNTS.get(value);
+    return count == null ? value : Instant.EPOCH.plus(count, unit);
+  }
+
+  private static void checkEncodings(ParquetFooter footer, ColumnMatcher matcher) {
+    for (ColumnMetaData chunk : footer.listChunks()) {
+      String name = chunk.getPath_in_schema().getFirst();
+      checkArgument(
+          !chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)
+              || chunk.getType() == Type.FLOAT
+              || chunk.getType() == Type.DOUBLE
+              || matcher.findColumn(name) == ColumnMatcher.NO_COLUMN,
+          "column '%s' has the encoding BYTE_STREAM_SPLIT, which is supported only for FLOAT and DOUBLE; write the file with another encoding",
+          name);
+    }
   }
 
   private List<@Nullable Object[]> awaitNextPage() {

@@ -2,10 +2,13 @@ package io.lodestar.cli.sql;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.ZoneOffset;
@@ -45,6 +48,31 @@ public final class EmbeddedDatabase implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  /** Sets a comma-separated list, and returns the previous one. */
+  String setDisabledOptimizers(String names) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet setting = statement.executeQuery("SELECT current_setting('disabled_optimizers')");
+      setting.next();
+      String previousNames = setting.getString(1);
+      statement.execute("SET disabled_optimizers = '" + names + "'");
+      return previousNames;
+    }
+  }
+
+  /** Returns a private copy of {@code pipe} with the same name, which exists until the close. */
+  Path copyPipe(Path pipe) throws IOException {
+    Path copy = Files.createTempDirectory(spillDirectory, "pipe").resolve(pipe.getFileName());
+    try (InputStream input = new FileInputStream(pipe.toFile())) {
+      Files.copy(input, copy);
+    }
+    return copy;
+  }
+
+  /** Returns the pattern that matches only {@code file}. */
+  public static String escapePath(Path file) {
+    return file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]");
   }
 
   /** Returns DuckDB's own message, without the driver's wrapping of it. */

@@ -59,18 +59,25 @@ final class KeyFilters {
 
   /** The result has no plan if DuckDB cannot serialize it, or if it is too deeply nested. */
   static JsonNode fetchPlan(EmbeddedDatabase database, String select) throws SQLException {
+    String previousOptimizers = database.setDisabledOptimizers(DISABLED_OPTIMIZERS);
+    JsonNode plan = serializePlan(database, select, /* isOptimized= */ true);
+    database.setDisabledOptimizers(previousOptimizers);
+    return plan;
+  }
+
+  static JsonNode serializePlan(EmbeddedDatabase database, String sql, boolean isOptimized)
+      throws SQLException {
     String json;
-    database.execute("SET disabled_optimizers = '" + DISABLED_OPTIMIZERS + "'");
     try (PreparedStatement statement =
         database
             .getConnection()
-            .prepareStatement("SELECT json_serialize_plan(?::VARCHAR, optimize := true)")) {
-      statement.setString(1, select);
+            .prepareStatement(
+                "SELECT json_serialize_plan(?::VARCHAR, optimize := " + isOptimized + ")")) {
+      statement.setString(1, sql);
       ResultSet result = statement.executeQuery();
       result.next();
       json = result.getString(1);
     }
-    database.execute("RESET disabled_optimizers");
     try {
       return JsonMapper.builder()
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)

@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Keeps -0.0 in exported Parquet files. DuckDB's dictionaries would merge it with 0.0. */
 final class ParquetExports {
@@ -17,15 +16,17 @@ final class ParquetExports {
   private ParquetExports() {}
 
   /** Returns the statement's text, without dictionaries if it exports floating-point values. */
-  static String rewriteStatement(Connection connection, SqlText statement) {
+  static String rewriteStatement(EmbeddedDatabase database, SqlText statement) throws SQLException {
     boolean isCopy = statement.getToken(0).isAnyOf("COPY");
     int targetIndex = statement.findOuterToken(isCopy ? "TO" : "DATABASE") + 1;
     if (targetIndex == 0 || !(isCopy || statement.getToken(0).isAnyOf("EXPORT"))) {
       return statement.text();
     }
     int lastIndex = statement.tokens().size() - 1;
-    if (!usesDefaultDictionaries(statement.tokens().subList(targetIndex, lastIndex + 1))
-        || (isCopy && !mayHaveFloatingPoint(connection, statement))) {
+    List<Token> targetAndOptions = statement.tokens().subList(targetIndex, lastIndex + 1);
+    if (targetAndOptions.stream().anyMatch(token -> token.isAnyOf(OPTION))
+        || !writesParquet(database, statement, targetIndex)
+        || (isCopy && !mayHaveFloatingPoint(database.getConnection(), statement))) {
       return statement.text();
     }
     Token last = statement.getToken(lastIndex);
@@ -36,14 +37,28 @@ final class ParquetExports {
     return statement.replaceTokens(0, Map.of(lastIndex, ending + OPTION + " 0)"));
   }
 
-  private static boolean usesDefaultDictionaries(List<Token> targetAndOptions) {
-    String words =
-        targetAndOptions.stream()
-            .map(Token::getContent)
-            .collect(Collectors.joining("\0", "", "\0"));
-    boolean hasFormat = targetAndOptions.stream().anyMatch(token -> token.isAnyOf("FORMAT"));
-    return words.matches(hasFormat ? "(?is).*\0FORMAT\0parquet\0.*" : "(?is).*\\.parquet\0.*")
-        && targetAndOptions.stream().noneMatch(token -> token.isAnyOf(OPTION));
+  /** Lets DuckDB evaluate the target and the format. Only Parquet accepts the option. */
+  private static boolean writesParquet(
+      EmbeddedDatabase database, SqlText statement, int targetIndex) throws SQLException {
+    int tokenCount = statement.tokens().size();
+    int optionsIndex = statement.tokens().getLast().parentIndex();
+    int targetEndIndex = optionsIndex > targetIndex ? optionsIndex : tokenCount;
+    String format = "";
+    for (int index = targetEndIndex; index < tokenCount; index++) {
+      Token token = statement.getToken(index);
+      if (token.parentIndex() == optionsIndex
+          && token.getContent().equalsIgnoreCase("FORMAT")
+          && statement.getToken(index - 1).isAnyOf("(", ",")) {
+        format = statement.getText(index, statement.findElementEnd(index)) + ", ";
+      }
+    }
+    // The name of a database's directory implies no format.
+    String target =
+        statement.getToken(0).isAnyOf("COPY")
+            ? statement.getText(targetIndex, targetEndIndex)
+            : "'directory'";
+    String probe = "COPY (SELECT 1) TO %s (%s%s 0)".formatted(target, format, OPTION);
+    return KeyFilters.serializePlan(database, probe, /* isOptimized= */ false).has("plans");
   }
 
   private static boolean mayHaveFloatingPoint(Connection connection, SqlText copy) {

@@ -1,57 +1,64 @@
 package io.lodestar.cli.sql;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import io.lodestar.cli.load.ParquetColumns;
-import java.io.IOException;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the statements of a script for which DuckDB would misread a Parquet file. It ignores page
- * checksums and Spark's legacy calendar, and returns a wrong double for a decimal of more than 38
- * digits.
+ * Finds the Parquet columns that the statements of a script read, for {@link ParquetFileCheck}.
+ * They come from the plan, or else from DuckDB's log of file reads, after the statement has run.
  */
 final class ParquetInputCheck {
-  private static final int MAX_PRECISION = 38;
   private static final Pattern PARQUET = Pattern.compile("parquet", Pattern.CASE_INSENSITIVE);
+
+  /** The message resembles JSON, but its path is not escaped. */
+  private static final Pattern LOGGED_READ =
+      Pattern.compile("(?s).*?\"path\":\"(.*)\",\"op\":\"(?:OPEN|READ.*\"pos\":\"(\\d+))\"}");
 
   private final EmbeddedDatabase database;
 
-  /** Those in the script's views, macros, prepared statements and variables. */
+  // Those in the script's views, macros and variables.
   private final Set<String> definedPaths = new LinkedHashSet<>();
+  private final Set<String> definedWords = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   private boolean mentionsParquet;
+  private boolean hasDefinedPipe;
+  private String previousOptimizers = "";
+  private boolean hasAttachedDatabase;
+  private @Nullable SqlText loggedStatement;
 
   ParquetInputCheck(EmbeddedDatabase database) {
     this.database = database;
   }
 
+  /** Precedes the execution of {@code statement}, which {@link #checkLoggedReads} must follow. */
   void checkStatement(SqlText statement) throws SQLException {
-    if (statement.findOuterToken("VIEW", "MACRO", "FUNCTION", "PREPARE", "VARIABLE") >= 0) {
+    if (statement.findOuterToken("VIEW", "MACRO", "FUNCTION", "VARIABLE") >= 0) {
       statement.streamPaths().forEach(definedPaths::add);
+      statement.tokens().forEach(token -> definedWords.add(token.getContent()));
     }
     mentionsParquet |= PARQUET.matcher(statement.text()).find();
-    if (!mentionsParquet
-        || statement.tokens().stream()
-            .noneMatch(
-                token -> token.isAnyOf("FROM", "TABLE", "COPY", "PIVOT", "UNPIVOT", "SUMMARIZE"))) {
+    hasDefinedPipe |= statement.definesPipe();
+    hasAttachedDatabase |= statement.getToken(0).isAnyOf("ATTACH");
+    if (!mentionsParquet || statement.getToken(0).isAnyOf("PREPARE")) {
       return;
     }
+    boolean isCopy = statement.getToken(0).isAnyOf("COPY");
     // The plan of COPY FROM has the table's column names.
-    boolean isLoad = statement.getToken(0).isAnyOf("COPY") && statement.findOuterToken("FROM") >= 0;
-    if (!isLoad && !statement.mayReadPipe()) {
+    if (!(isCopy && statement.findOuterToken("FROM") >= 0)
+        && !statement.mayReadPipe()
+        && !hasDefinedPipe) {
       JsonNode plans = KeyFilters.fetchPlan(database, statement.text()).path("plans");
       if (!plans.isEmpty()) {
         checkScans(plans);
@@ -59,10 +66,58 @@ final class ParquetInputCheck {
       }
     }
     // DuckDB cannot serialize some plans, such as those that read CSV.
-    Stream.concat(definedPaths.stream(), statement.streamPaths())
-        .distinct()
-        .filter(path -> !SqlText.isPipe(path))
-        .forEach(path -> checkFiles(path, _ -> true));
+    if (isCopy || hasAttachedDatabase) {
+      // The log comes too late to keep wrong values out of a file.
+      Stream.concat(definedPaths.stream(), statement.streamPaths())
+          .distinct()
+          .filter(path -> !SqlText.isPipe(path))
+          .forEach(path -> ParquetFileCheck.checkFiles(database, path, (_, _) -> true, Set.of()));
+    }
+    database.execute(
+        "SET enable_external_file_cache = false; CALL enable_logging('FileSystem', storage = 'memory')");
+    // This optimizer answers min and max without a read.
+    previousOptimizers = database.setDisabledOptimizers("statistics_propagation");
+    loggedStatement = statement;
+  }
+
+  /** Checks what the last statement has read, if it had no plan. */
+  void checkLoggedReads() throws SQLException {
+    if (loggedStatement == null) {
+      return;
+    }
+    Set<String> words = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    words.addAll(definedWords);
+    loggedStatement.tokens().forEach(token -> words.add(token.getContent()));
+    boolean hasFilter = Stream.of("WHERE", "JOIN", "HAVING", "QUALIFY").anyMatch(words::contains);
+    loggedStatement = null;
+    database.setDisabledOptimizers(previousOptimizers);
+    SetMultimap<String, Long> positionsByFile = LinkedHashMultimap.create();
+    try (Statement query = database.getConnection().createStatement()) {
+      query.execute("CALL disable_logging()");
+      ResultSet messages = query.executeQuery("SELECT DISTINCT message FROM duckdb_logs");
+      while (messages.next()) {
+        Matcher read = LOGGED_READ.matcher(messages.getString(1));
+        if (read.matches()) {
+          positionsByFile.put(
+              read.group(1), read.group(2) == null ? 0 : Long.parseUnsignedLong(read.group(2)));
+        }
+      }
+      query.execute("CALL truncate_duckdb_logs()");
+    }
+    for (String file : positionsByFile.keySet()) {
+      if (!SqlText.isPipe(file)) {
+        // Statistics can decide a filter without a read. If they skip the whole file, the log does
+        // not show which column they belong to.
+        Set<Long> positions = positionsByFile.get(file);
+        ParquetFileCheck.checkFiles(
+            database,
+            EmbeddedDatabase.escapePath(Path.of(file)),
+            (column, readColumns) ->
+                readColumns.contains(column)
+                    || (hasFilter && (words.contains(column) || readColumns.isEmpty())),
+            positions);
+      }
+    }
   }
 
   private void checkScans(JsonNode node) {
@@ -72,78 +127,16 @@ final class ParquetInputCheck {
       for (JsonNode column : node.path("column_indexes")) {
         JsonNode index = column.path("index");
         if (index.canConvertToInt()) {
-          columns.add(node.path("names").path(index.asInt()).asText());
+          // The scan's own names are the query's aliases.
+          columns.add(node.at("/function_data/names").path(index.asInt()).asText());
         }
       }
-      node.at("/function_data/files").forEach(file -> checkFiles(file.asText(), columns::contains));
+      node.at("/function_data/files")
+          .forEach(
+              file ->
+                  ParquetFileCheck.checkFiles(
+                      database, file.asText(), (column, _) -> columns.contains(column), Set.of()));
     }
     node.forEach(this::checkScans);
-  }
-
-  private void checkFiles(String pattern, Predicate<String> isRead) {
-    // A failure on the script's connection would abort its transaction.
-    try (var connection = database.getConnection().unwrap(DuckDBConnection.class).duplicate();
-        PreparedStatement query =
-            connection.prepareStatement(
-                "SELECT file_name, name, num_children, precision FROM parquet_schema(?)"
-                    + " WHERE column_id > 0 ORDER BY file_name, column_id")) {
-      query.setString(1, pattern);
-      Set<String> files = new LinkedHashSet<>();
-      String column = "";
-      long descendantCount = 0;
-      for (ResultSet fields = query.executeQuery(); fields.next(); ) {
-        if (descendantCount == 0) {
-          column = fields.getString("name");
-        } else {
-          descendantCount--;
-        }
-        files.add(fields.getString("file_name"));
-        descendantCount += fields.getLong("num_children");
-        checkArgument(
-            fields.getLong("precision") <= MAX_PRECISION || !isRead.test(column),
-            "column '%s' of %s has decimals of more than %s digits, which SQL cannot read; load the"
-                + " file with 'lodestar import', or select its other columns in a query of their own",
-            column,
-            fields.getString("file_name"),
-            MAX_PRECISION);
-      }
-      files.forEach(file -> checkValues(connection, file, isRead));
-    } catch (SQLException _) {
-      // The statement cannot read this path as Parquet either.
-    }
-  }
-
-  private static void checkValues(Connection connection, String file, Predicate<String> isRead) {
-    try {
-      var columns = new ParquetColumns(Path.of(file), isRead);
-      columns.verifyPages();
-      for (String column : columns.listLegacyColumns()) {
-        checkArgument(
-            !hasOldTime(connection, file, column),
-            "column '%s' has old dates in Spark's legacy calendar; load the file with 'lodestar"
-                + " import', or write it again with the rebase mode CORRECTED",
-            column);
-      }
-    } catch (IOException | SQLException | IllegalArgumentException e) {
-      throw new IllegalArgumentException("cannot read " + file + ": " + e.getMessage(), e);
-    }
-  }
-
-  /** Returns whether the column has a date or timestamp from before the calendars agree. */
-  private static boolean hasOldTime(Connection connection, String file, String column)
-      throws SQLException {
-    String query =
-        """
-        FROM (SELECT "%s" AS value FROM read_parquet(?, hive_partitioning = false))
-        WHERE CASE
-          WHEN typeof(value) = 'DATE' THEN value::DATE < DATE '1582-10-15'
-          WHEN typeof(value) SIMILAR TO 'TIMESTAMP[A-Z_ ]*' THEN value::TIMESTAMP < TIMESTAMP '1900-01-01'
-        END LIMIT 1
-        """
-            .formatted(column.replace("\"", "\"\""));
-    try (PreparedStatement statement = connection.prepareStatement(query)) {
-      statement.setString(1, file);
-      return statement.executeQuery().next();
-    }
   }
 }

@@ -9,14 +9,17 @@ import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.Lodestar;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -64,7 +67,8 @@ public final class SqlCommand implements Callable<Integer> {
   }
 
   /** Runs the statements one at a time, because the analysis of each needs the earlier ones. */
-  private void runScript(EmbeddedDatabase database, SqlCatalog catalog) throws SQLException {
+  private void runScript(EmbeddedDatabase database, SqlCatalog catalog)
+      throws IOException, SQLException {
     List<SqlText> statements = SqlText.splitScript(query);
     if (statements.isEmpty() || hasSyntaxError(database)) {
       // Fails with DuckDB's message, before any statement has run.
@@ -74,19 +78,46 @@ public final class SqlCommand implements Callable<Integer> {
     // Otherwise DuckDB reads a table function on one thread. ORDER BY is still honored.
     database.execute("SET preserve_insertion_order = false");
     var inputCheck = new ParquetInputCheck(database);
+    var preparedQueries = new PreparedQueries();
+    // A macro or a variable can supply the literal of another statement.
+    boolean checksLiterals =
+        statements.stream()
+            .anyMatch(statement -> !QuotedLiterals.findCandidates(statement).isEmpty());
     for (int index = 0; index < statements.size(); index++) {
-      SqlText statement = statements.get(index);
-      inputCheck.checkStatement(statement);
-      if (!statement.mayReadPipe()) {
-        statement = QuotedLiterals.rewriteStatement(database.getConnection(), statement);
+      SqlText statement = preparedQueries.expandStatement(statements.get(index));
+      SqlText exactStatement =
+          checksLiterals && !statement.getToken(0).isAnyOf("PREPARE")
+              ? rewriteLiterals(database, statement)
+              : statement;
+      checksLiterals &= !exactStatement.definesPipe();
+      String sql = ParquetExports.rewriteStatement(database, exactStatement);
+      inputCheck.checkStatement(SqlText.splitScript(sql).getFirst());
+      if (sql.equals(statement.text())) {
+        sql = statements.get(index).text();
       }
-      String sql = ParquetExports.rewriteStatement(database.getConnection(), statement);
       if (index < statements.size() - 1) {
         database.execute(sql);
+        inputCheck.checkLoggedReads();
       } else {
-        runQuery(database, catalog, sql, index == 0 && !statement.mayReadPipe());
+        runQuery(database, catalog, inputCheck, sql, index == 0 && !statement.mayReadPipe());
       }
     }
+  }
+
+  /** The analysis would consume a pipe, so the statement reads a copy of it. */
+  private static SqlText rewriteLiterals(EmbeddedDatabase database, SqlText statement)
+      throws IOException, SQLException {
+    Map<Integer, String> copies = new HashMap<>();
+    for (int index = 0; index < statement.tokens().size(); index++) {
+      if (statement.isPipeInput(index)) {
+        Path copy = database.copyPipe(Path.of(statement.getToken(index).getContent()));
+        copies.put(index, "'" + EmbeddedDatabase.escapePath(copy).replace("'", "''") + "'");
+      }
+    }
+    SqlText repeatable = statement.withTokens(0, copies);
+    return repeatable.mayReadPipe()
+        ? repeatable
+        : QuotedLiterals.rewriteStatement(database, repeatable);
   }
 
   private boolean hasSyntaxError(EmbeddedDatabase database) throws SQLException {
@@ -105,7 +136,11 @@ public final class SqlCommand implements Callable<Integer> {
    * exists only if the whole query succeeds.
    */
   private void runQuery(
-      EmbeddedDatabase database, SqlCatalog catalog, String sql, boolean isAnalyzable)
+      EmbeddedDatabase database,
+      SqlCatalog catalog,
+      ParquetInputCheck inputCheck,
+      String sql,
+      boolean isAnalyzable)
       throws SQLException {
     String select = "FROM query('" + sql.replace("'", "''") + "')";
     List<String> names = isAnalyzable ? findColumnNames(database, select) : null;
@@ -127,9 +162,14 @@ public final class SqlCommand implements Callable<Integer> {
                 + ") AS "
                 + select);
         statement.execute("COMMIT; SET preserve_insertion_order = true");
+        inputCheck.checkLoggedReads();
         printTemporaryTable(statement, names);
-      } else if (statement.execute(sql)) {
-        printResults(statement.getResultSet());
+      } else {
+        boolean hasResults = statement.execute(sql);
+        inputCheck.checkLoggedReads();
+        if (hasResults) {
+          printResults(statement.getResultSet());
+        }
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One statement and its tokens. DuckDB's driver exposes neither its lexer nor its splitter. */
@@ -114,6 +115,40 @@ record SqlText(String text, List<Token> tokens) {
     return result.toString();
   }
 
+  /** Like {@link #replaceTokens}, but returns a statement. */
+  SqlText withTokens(int firstIndex, Map<Integer, String> replacements) {
+    return firstIndex == 0 && replacements.isEmpty()
+        ? this
+        : splitScript(replaceTokens(firstIndex, replacements)).getFirst();
+  }
+
+  /** Returns the text of the tokens from {@code startIndex} to before {@code endIndex}. */
+  String getText(int startIndex, int endIndex) {
+    Token last = getToken(endIndex - 1);
+    return startIndex < endIndex
+        ? text.substring(getToken(startIndex).start(), last.start() + last.text().length())
+        : "";
+  }
+
+  /** Returns the index of the token that closes {@code openingIndex}, or the token count. */
+  int findClosingToken(int openingIndex) {
+    return findSibling(openingIndex + 1, ")", "]");
+  }
+
+  /** Returns the index of the token after the list element that contains {@code index}. */
+  int findElementEnd(int index) {
+    return findSibling(index, ",", ")");
+  }
+
+  private int findSibling(int startIndex, String... words) {
+    int parentIndex = getToken(startIndex).parentIndex();
+    return IntStream.range(startIndex, tokens.size())
+        .filter(
+            index -> getToken(index).parentIndex() == parentIndex && getToken(index).isAnyOf(words))
+        .findFirst()
+        .orElse(tokens.size());
+  }
+
   /** Returns each token that can name a file, also the unquoted {@code events.parquet}. */
   Stream<String> streamPaths() {
     return Stream.concat(
@@ -132,6 +167,21 @@ record SqlText(String text, List<Token> tokens) {
       }
     }
     return false;
+  }
+
+  /** Returns whether later statements may read a pipe through this variable or macro. */
+  boolean definesPipe() {
+    return findOuterToken("VARIABLE", "MACRO", "FUNCTION") >= 0
+        && streamPaths()
+            .anyMatch(path -> isPipe(path) && !path.matches("/dev/(stdout|stderr|null)"));
+  }
+
+  /** Returns whether the token names a pipe as the first argument of a function that reads it. */
+  boolean isPipeInput(int index) {
+    return getToken(index).isString()
+        && getToken(index - 1).isAnyOf("(")
+        && getToken(index - 2).text().matches("(?i)read_\\w+")
+        && isPipe(getToken(index).getContent());
   }
 
   /** Comments nest. {@code start} is the position after the first opening delimiter. */

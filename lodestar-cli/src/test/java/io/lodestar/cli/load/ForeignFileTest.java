@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ class ForeignFileTest {
   @ParameterizedTest
   @ValueSource(strings = {"id\n4.00638E+12\n", "{\"id\": 4.00638E+12}"})
   void refusesIntegerInScientificNotation(String text) {
-    for (String columns : List.of("id DECIMAL(13,0)", "id BIGINT")) {
+    for (String columns : List.of("id DECIMAL(13,0)", "id DECIMAL(15,2)", "id BIGINT")) {
       assertThatThrownBy(() -> readText(columns, text)).hasMessageContaining("scientific notation");
     }
   }
@@ -143,6 +144,33 @@ class ForeignFileTest {
             "3|null|null|null");
     assertThatThrownBy(() -> readFile("id INT, price DECIMAL(38,1)", file))
         .hasMessageContaining("cannot hold 19.99");
+  }
+
+  @Test
+  void readsScientificNotationThatDropsNoDigitOfAKey() throws IOException {
+    assertThat(readText("id DECIMAL(15,2), price DECIMAL(15,2)", "id,price\n1E-2,1.0E7\n1000,1\n"))
+        .containsExactly("0.01|10000000.00", "1000.00|1.00");
+    assertThat(readText("id DECIMAL(15,2)", "{\"id\": 1000}\n{\"id\": 2000.0}"))
+        .containsExactly("1000.00", "2000.00");
+  }
+
+  @Test
+  void readsExtremeNanosecondsAndJsonText() throws IOException {
+    options.truncatesTimestamps = true;
+    options.ignoresUnknownColumns = true;
+    assertThat(readFile("id INT, seen TIMESTAMP, note STRING", FILES.resolve("rare-types.parquet")))
+        .containsExactly(
+            "1|2262-04-11T23:47:16.854775Z|{\"a\": 1}", "2|1677-09-21T00:12:43.145224Z|null");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "import-refuses-byte-stream-split",
+      symptom = "column 'stock' has the encoding BYTE_STREAM_SPLIT")
+  void readsIntegersWithByteStreamSplit() throws IOException {
+    options.ignoresUnknownColumns = true;
+    assertThat(readFile("id INT, stock INT", FILES.resolve("rare-types.parquet")))
+        .containsExactly("1|5", "2|6");
   }
 
   @Test

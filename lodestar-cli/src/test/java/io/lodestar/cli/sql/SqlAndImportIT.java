@@ -257,6 +257,10 @@ class SqlAndImportIT {
         "price < '1.251' AND price = '1.25' AND '1.5' = '1.5'",
         "note = '1.50' AND note != '1.5'",
         "stock = '1.5'::INT AND stock = CAST('1.5' AS INT)",
+        "stock != '1.5_0' AND due < '2027-01-01  12:00'",
+        "'é😀' != note AND coalesce(NULL::INT, '1.5') < stock",
+        "stock\u00a0!= '1.5'",
+        "due::TIMESTAMP_S < '2027-01-01 00:00:00.1'",
         "due < '2027-01-01 12:00' AND due = '2027-01-01 00:00:00'",
         "seen < '2027-01-01 00:00:00.000001000'"
       })
@@ -275,7 +279,6 @@ class SqlAndImportIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "sql-casts-values", symptom = "expected: \"false\"\\s+but was: \"true\"")
   void comparesAQuotedMacroArgumentExactly() {
     String query =
         "CREATE MACRO is_equal(a, b) AS a = b; SELECT is_equal(stock, '1.5') AS holds" + ONE_ROW;
@@ -283,7 +286,6 @@ class SqlAndImportIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "sql-group-by-rounds-literal", symptom = "wrong group sizes: \\[2, 1\\]")
   void comparesAQuotedLiteralInGroupByExactly() {
     String query =
         "SELECT stock > '1.5' AS holds, count(*) AS total FROM (VALUES (1), (2), (3)) v(stock)"
@@ -292,6 +294,71 @@ class SqlAndImportIT {
     assertThat(groupSizes)
         .withFailMessage("wrong group sizes: %s", groupSizes)
         .containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT stock > '1.5', count(*) AS total FROM %s GROUP BY stock > '1.5' ORDER BY 1 DESC LIMIT 1",
+        "SELECT \"true\" AS total FROM (PIVOT %s ON stock > '1.5' USING count(*))",
+        "SELECT \"2\" + \"3\" AS total FROM (PIVOT (SELECT *, stock > '1.5' AS holds FROM %s) ON stock USING count_if(holds))",
+        "PREPARE q AS SELECT count(*) AS total FROM %s WHERE stock > '1.5' AND stock < ?; EXECUTE q(9)",
+        "PREPARE q AS SELECT count(*) AS total FROM %s WHERE stock > $2 AND stock < $1; EXECUTE q(9, '1.5')",
+        "CREATE TABLE counts(stock INT CHECK (stock > '1.5')); INSERT INTO counts FROM %s WHERE stock > 1; SELECT count(*) AS total FROM counts",
+        "CREATE MACRO exceeds(a, b) AS a > b; SELECT count(*) AS total FROM %s WHERE exceeds(stock, '1.5')",
+        "BEGIN; CREATE TABLE counts AS FROM %s; DELETE FROM counts WHERE stock <= '1.5'; COMMIT; SELECT count(*) AS total FROM counts"
+      })
+  void comparesQuotedLiteralsExactlyWithAndWithoutAPlan(String query) throws IOException {
+    Path csv = Files.writeString(directory.resolve("counts.csv"), "stock\n1\n2\n3\n");
+    for (String source : List.of("(FROM range(1, 4) v(stock))", "'" + csv + "'")) {
+      assertThat(runQuery(query.formatted(source)).getField("total"))
+          .as(source)
+          .containsExactly("2");
+    }
+  }
+
+  @Test
+  void comparesAQuotedLiteralWithAPipeExactly() throws Exception {
+    String pipe = directory.resolve("pipe").toString();
+    assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+    Process writer = new ProcessBuilder("sh", "-c", "(echo stock; seq 3) > \"$0\"", pipe).start();
+    try {
+      String query = "SELECT count(*) AS total FROM read_csv('" + pipe + "') WHERE stock > '1.5'";
+      assertThat(runQuery(query).getField("total")).containsExactly("2");
+    } finally {
+      writer.destroyForcibly();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE MACRO is_low(a) AS a = '1.5'; SELECT is_low(stock) %s",
+        "SET VARIABLE low = '1.5'; SELECT stock = getvariable('low') %s",
+        "WITH limits AS (SELECT '1.5' AS low) SELECT stock = limits.low %s, limits"
+      })
+  void refusesToRoundALiteralFromADefinition(String query) {
+    assertThat(runCommand("sql", query.formatted(ONE_ROW)).expectExitCode(2).err())
+        .contains("'1.5' would be rounded");
+    assertThat(runQuery(query.replace("1.5", "2.0").formatted(ONE_ROW)).out()).contains("true");
+    assertThat(runQuery(query.replace("stock", "note").formatted(ONE_ROW)).out()).contains("false");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*true")
+  void roundsNoLiteralOfAMacroBesideCsv() throws IOException {
+    Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
+    String query = "CREATE MACRO is_low(a) AS a = '1.5'; SELECT is_low(stock) FROM '" + csv + "'";
+    String output = runCommand("sql", query).out();
+    assertThat(output).withFailMessage("rounded comparison: %s", output).doesNotContain("true");
+  }
+
+  @Test
+  void refusesNestedOldDatesInTheLegacyCalendar() {
+    String source = " FROM 'src/test/resources/import/legacy-nested.parquet'";
+    assertThat(runCommand("sql", "SELECT old_days" + source).expectExitCode(2).err())
+        .contains("column 'old_days'", "legacy calendar");
+    assertThat(runQuery("SELECT valid_times" + source).getLines()).hasSize(1);
   }
 
   @Test
@@ -312,6 +379,7 @@ class SqlAndImportIT {
       strings = {
         ".parquet'",
         ".bin' (FORMAT 'parquet') -- comment",
+        ".bin' WITH (FORMAT ('par' || 'quet'))",
         ".parquet' (COMPRESSION zstd)"
       })
   void exportsNegativeZero(String ending) {
@@ -327,9 +395,6 @@ class SqlAndImportIT {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "sql-export-to-variable-merges-zeros",
-      symptom = "expected: \"5\"\\s+but was: \"(0|10)\"")
   void exportsNegativeZeroToAPathInAVariable() {
     String file = "'" + directory.resolve("variable.parquet") + "'";
     String zeros = "SELECT if(i % 2 = 0, '0.0', '-0.0')::DOUBLE AS zero FROM range(10) t(i)";
@@ -368,6 +433,13 @@ class SqlAndImportIT {
         "CREATE VIEW v AS FROM %s; SELECT max(price) FROM v",
         "COPY (SELECT price FROM %s) TO '%s'",
         "CREATE TABLE copied AS SELECT 1 a, {'values': [1]} b, 1e0 c, 1e0 d, 1e0 e; COPY copied FROM %s",
+        "CREATE TABLE copied(id INT, cost DOUBLE); MERGE INTO copied USING %s f USING (id) WHEN NOT MATCHED THEN INSERT VALUES (f.id, price)",
+        "PREPARE q AS FROM read_parquet(?); EXECUTE q(%s)",
+        "CREATE MACRO find_cost(path) AS (SELECT max(price) FROM read_parquet(path)); SELECT find_cost(%s)",
+        "PIVOT read_parquet(replace(%s || '!', '!', '')) ON id USING max(price)",
+        "SELECT (SELECT max(c) FROM %s f(id, b, c)) FROM '%s'",
+        "SELECT (SELECT count(*) FROM %s f(id, b, c) WHERE c = 19.99) FROM '%s'",
+        "SELECT c FROM %s f(id, b, c) JOIN '%s' USING (id)",
         "BEGIN; SELECT price FROM %s JOIN '%s' USING (id)"
       })
   void refusesParquetDecimalsOfMoreThan38Digits(String query) throws IOException {
@@ -381,6 +453,8 @@ class SqlAndImportIT {
       strings = {
         "SELECT id FROM (FROM %s) WHERE nested IS NOT NULL",
         "CREATE VIEW v AS FROM %s; SELECT min(id) AS id FROM v",
+        "SELECT id FROM %s JOIN '%s' USING (id)",
+        "PREPARE q AS SELECT min(id) AS id FROM read_parquet($path); EXECUTE q(path := %s)",
         "CREATE TABLE ids AS SELECT id FROM %s; FROM ids JOIN '%s' USING (id)",
         "BEGIN; SELECT id FROM 'src/test/resources/import/checksums.parquet' JOIN '%2$s' USING (id)"
       })
@@ -401,7 +475,6 @@ class SqlAndImportIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "sql-misreads-parquet", symptom = "wrong price: .*1\\.44043")
   void returnsNoWrongDecimalFromAComputedPathBesideCsv() throws IOException {
     Path csv = Files.writeString(directory.resolve("ids.csv"), "id\n1\n");
     String path = WIDE_FILE.replace(".parquet", "' || '.parquet");
@@ -412,7 +485,6 @@ class SqlAndImportIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "sql-parquet-check-misses-columns", symptom = "wrong rows: .*1\\.44043")
   void refusesAWideParquetDecimalWithAColumnAlias() {
     CliRun run = runCommand("sql", "FROM " + WIDE_FILE + " f(a, b, c, d, e)");
     assertThat(run.out()).withFailMessage("wrong rows: %s", run.out()).isEmpty();
