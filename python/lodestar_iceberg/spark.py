@@ -4,7 +4,7 @@ import contextlib
 import datetime
 import functools
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from pyspark.errors import AnalysisException
@@ -98,7 +98,7 @@ def join_as_of(
 def _refuse_ignored_options() -> None:
     """Wraps both ways to read a view: Spark drops its options before it asks the catalog."""
     read_table = DataFrameReader.table
-    run_sql = SparkSession.sql
+    run_sql: Callable[..., DataFrame] = SparkSession.sql
 
     @functools.wraps(read_table)
     def read_checked_table(self: DataFrameReader, tableName: str) -> DataFrame:
@@ -109,7 +109,9 @@ def _refuse_ignored_options() -> None:
         return result
 
     @functools.wraps(run_sql)
-    def run_checked_sql(self: SparkSession, sqlQuery: str, *args: Any, **kwargs: Any) -> DataFrame:
+    def run_checked_sql(
+        self: SparkSession, sqlQuery: str, *args: object, **kwargs: object
+    ) -> DataFrame:
         # The check comes first, because a command such as INSERT runs at once.
         if _OPTIONS_CLAUSE.search(sqlQuery):
             _check_relations(self, sqlQuery)
