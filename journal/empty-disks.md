@@ -52,8 +52,8 @@ The proof has three parts:
   holds back once a lower id has asked it. Only an answer that names a lost node counts, on both
   sides: otherwise a host of a move that was cancelled before the loss blocks the survivor for ever.
 
-What remains: such a host can still ask a survivor that already knows of some lost node. The survivor
-then holds back until it restarts, which makes it read the metadata linearizably again.
+Such a host can still ask a survivor that already knows of some lost node, which then
+[waits for its tombstone](bug-cancelled-move-blocks-new-log.md).
 
 The lost log's term and epoch are unknown. History refuses ranges from an older epoch, and a former
 member that was down could return with a higher term, so both skip 10,000 for each lost node. The

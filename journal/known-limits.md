@@ -30,9 +30,9 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | **Availability and lag** | |
 | Planning with too small a metadata cache | [Open](bug-small-cache-stalls-planning.md) |
 | A node crashes before its WAL has a new replica, and a second disk is lost | [Fixed](bug-new-table-blocks-recovery.md); `NewTableScenarioTest.bucketServesAfterAnotherDiskIsWiped` passes |
-| A host of a cancelled move delays a survivor without a log | Not examined yet |
+| A host of a cancelled move delays a survivor without a log | [Fixed](bug-cancelled-move-blocks-new-log.md) |
 | No survivor has a log, and one is wiped | [Open](bug-wiped-survivor-blocks-new-log.md) |
-| A controller's survivor restarts just after a loss, and waits for a learner | Not examined yet |
+| A controller's survivor restarts just after a loss, and waits for a learner | [Fixed](bug-restarted-survivor-waits-for-learner.md) |
 | A graceful stop on a full disk does not end | Not reproduced in eight stops of that build, which each took 40 s |
 | Promise checks that never finished; a segmentation fault of the JVM | Not examined yet |
 | Elections discard bases in progress | [Open](bug-elections-discard-bases.md) |

@@ -9,7 +9,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param recovering true while the disk may lack something that the replica once acknowledged
  * @param dataLost true while a recovering replica is known to lack what it may have acknowledged
  * @param unproven true if the replica is recovering only because its disk could not be proven
- * @param commitIndex a lower bound, stored when a configuration commits
+ * @param commitIndex a lower bound, stored from the append of a configuration until its commit
  */
 public record HardState(
     long term,

@@ -31,6 +31,17 @@ final class LogReplacement {
     }
   }
 
+  /** Forgets a requester that answers from the tombstone of a replica without a log. */
+  void onRecoveryResponse(int nodeId, RecoveryResponse response) {
+    if (response.recreatedVersion() == 0 && response.latest().voters().isEmpty()) {
+      requesters.remove(nodeId);
+    }
+  }
+
+  Set<Integer> getRequesters() {
+    return requesters;
+  }
+
   /** Returns true if this replica must start the log. No answer may contain a configuration. */
   boolean isDue(Map<Integer, RecoveryResponse> answers) {
     List<Integer> survivors = state.membership.getSurvivors();

@@ -188,6 +188,7 @@ final class Recovery {
     }
     Set<Integer> requestedNodes = listKnownNodes();
     answers.put(nodeId, response);
+    replacement.onRecoveryResponse(nodeId, response);
     for (int knownNodeId : listKnownNodes()) {
       if (!requestedNodes.contains(knownNodeId)) {
         sendRequest(knownNodeId);
@@ -385,6 +386,9 @@ final class Recovery {
     nodeIds.addAll(state.placement.voters());
     nodeIds.addAll(state.membership.getSurvivors());
     nodeIds.addAll(contactedNodes);
+    if (listMembers().isEmpty()) {
+      nodeIds.addAll(replacement.getRequesters());
+    }
     return nodeIds;
   }
 

@@ -196,6 +196,8 @@ final class ReplicaState {
     log.append(index, entry);
     if (entry.type() == Entry.CONFIGURATION) {
       membership.add(entry.decodeConfiguration());
+      // A restarted controller replica must apply the placement that a new learner waits for.
+      saveHardState();
     }
     syncNeeded = true;
   }
@@ -228,11 +230,10 @@ final class ReplicaState {
     if (index > log.getLastIndex()) {
       throw createViolation("commitIndex=%d exceeds lastIndex=%d", index, log.getLastIndex());
     }
-    long configurationIndex = membership.getLatestIndex();
-    boolean commitsConfiguration = commitIndex < configurationIndex && index >= configurationIndex;
+    boolean hadUncommittedConfiguration = commitIndex < membership.getLatestIndex();
     commitIndex = index;
-    if (commitsConfiguration) {
-      // Otherwise a recovery round after a power loss would wait for a removed node.
+    if (hadUncommittedConfiguration) {
+      // Otherwise a recovery round after a power loss would wait for a removed node or a learner.
       saveHardState();
     }
   }

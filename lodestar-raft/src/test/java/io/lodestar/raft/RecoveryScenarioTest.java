@@ -292,6 +292,48 @@ class RecoveryScenarioTest extends RaftScenario {
   /** The second is a new replica of a move that is then cancelled. It deletes its replica. */
   @Test
   void requestFromBeforeAnyLossDoesNotBlockTheReplacementOfLog() {
+    ModelNode fourth = startMoveToEmptyReplicas();
+    cluster.runTicks(20);
+    second.crash();
+    setPlacement(new Placement(3, List.of(1, 3, 4), false));
+
+    fourth.setLostNodes(Set.of(first.id, third.id));
+    fourth.raft.setSurvivors(List.of(fourth.id));
+    cluster.runTicks(80);
+
+    assertThat(cluster.findLeader()).isSameAs(fourth);
+  }
+
+  @Test
+  void requesterThatDeletedItsReplicaDoesNotBlockTheReplacementOfLog() {
+    ModelNode fourth = startMoveToEmptyReplicas();
+    fourth.setLostNodes(Set.of(first.id));
+    cluster.runTicks(20);
+    second.crash();
+    setPlacement(new Placement(3, List.of(1, 3, 4), false));
+    fourth.setLostNodes(Set.of(first.id, third.id));
+    fourth.raft.setSurvivors(List.of(fourth.id));
+    cluster.runTicks(80);
+    assertThat(cluster.findLeader()).isNull();
+
+    fourth.raft.receive(
+        second.id,
+        new Message.RecoveryResponse(
+            0,
+            fourth.recoveryNonces.getOrDefault(second.id, 0L),
+            TermAndIndex.EMPTY,
+            false,
+            Configuration.UNKNOWN,
+            Configuration.UNKNOWN,
+            List.of(first.id, third.id),
+            /* recreatedVersion= */ 0));
+    cluster.runTicks(80);
+
+    assertThat(cluster.findLeader()).isSameAs(fourth);
+  }
+
+  /** Starts only the second and the fourth node, with no log, and returns the fourth. */
+  private ModelNode startMoveToEmptyReplicas() {
     ModelNode fourth = cluster.getNode(4);
     cluster.nodes.forEach(ModelNode::crash);
     cluster.allowLossOfCommittedEntries();
@@ -304,15 +346,7 @@ class RecoveryScenarioTest extends RaftScenario {
               List.of());
       cluster.restart(node);
     }
-    cluster.runTicks(20);
-    second.crash();
-    setPlacement(new Placement(3, List.of(1, 3, 4), false));
-
-    fourth.setLostNodes(Set.of(first.id, third.id));
-    fourth.raft.setSurvivors(List.of(fourth.id));
-    cluster.runTicks(80);
-
-    assertThat(cluster.findLeader()).isSameAs(fourth);
+    return fourth;
   }
 
   /** Loses the first node, and restarts the second and third with no log. */

@@ -7,12 +7,15 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -142,15 +145,7 @@ class KnownLossScenarioTest {
     UUID clusterId = third.findMetadata().orElseThrow().clusterId();
     cluster.getBlobs().openStore().write("members/" + clusterId + "/forgotten%3A7400", new byte[0]);
     majority.forEach(SimulatedNode::destroy);
-    simulation.runFor(Duration.ofSeconds(5));
-    for (SimulatedNode node : majority) {
-      simulation.await(
-          "the node is lost",
-          SimulatedCluster.TIMEOUT,
-          getContext(workload.getAdminClient())
-              .call(
-                  AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true)));
-    }
+    declareLost(workload, majority);
     cluster.pollUntil(
         "the survivor is the controller",
         () -> third.findMetadata().orElseThrow().controller().getHosts().size() == 1);
@@ -160,6 +155,61 @@ class KnownLossScenarioTest {
     third.start();
     cluster.pollUntil(
         "the controller has a leader", () -> cluster.findLeader(GroupIds.CONTROLLER).isPresent());
+  }
+
+  @Test
+  void restartedSurvivorTellsTheLearnerItsPlacement() {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 1, 3);
+    List<SimulatedNode> lostNodes = new ArrayList<>(cluster.getNodes());
+    SimulatedNode learner = cluster.addNode();
+    cluster.awaitHealthy();
+    simulation.runFor(Duration.ofSeconds(3));
+    SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    lostNodes.remove(leader);
+    SimulatedNode survivor = lostNodes.removeFirst();
+    lostNodes.add(leader);
+    List<SimulatedNode> survivors = List.of(survivor, learner);
+    // Neither stores the placement that the leader distributes.
+    for (SimulatedNode node : survivors) {
+      node.setDiskFault(
+          (_, path) -> {
+            if (path.toString().startsWith("/data/metadata")) {
+              throw new IOException("Input/output error");
+            }
+          });
+    }
+    Replica replica = survivor.findReplica(GroupIds.CONTROLLER).orElseThrow();
+    getContext(workload.getAdminClient())
+        .call(
+            AdminRpcs.DRAIN_NODE,
+            new AdminRpcs.DrainNode(
+                new UUID(0, 1), lostNodes.getFirst().getId(), false, Long.MAX_VALUE));
+    simulation.runUntil(
+        "the survivor's log has the learner",
+        SimulatedCluster.TIMEOUT,
+        () -> replica.toString().contains("learners=[4]"));
+    lostNodes.forEach(SimulatedNode::destroy);
+    simulation.runFor(Duration.ofMillis(50));
+    survivor.kill();
+    survivors.forEach(node -> node.setDiskFault(MemoryDisk.FaultInjector.NONE));
+    survivor.start();
+
+    declareLost(workload, lostNodes);
+
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.findLeader(GroupIds.CONTROLLER)).as("the controller's leader").isPresent();
+  }
+
+  private void declareLost(Workload workload, List<SimulatedNode> nodes) {
+    simulation.runFor(Duration.ofSeconds(5));
+    for (SimulatedNode node : nodes) {
+      simulation.await(
+          "the node is lost",
+          SimulatedCluster.TIMEOUT,
+          getContext(workload.getAdminClient())
+              .call(
+                  AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true)));
+    }
   }
 
   private void stopThirdOnceItHasTheBucket() {
