@@ -13,6 +13,8 @@ in its flushed state and at the start of its log, both of which stay in the heap
 Referring to the node's current metadata instead is unsafe, because a forced recovery can remove columns from it while a bucket has their values. A full fix needs one durable copy per shard, with its own deletion
 and its own recovery from damage. That was not built.
 
+**Guard.** Admission counts a replica once more per 32 KiB of such text, and refuses a column or a table that would exceed a node's heap (`addedColumnsWhoseCopiesExceedTheHeapAreRefused`). That does not help a table that is already too wide.
+
 **Tests.** `WideTableScenarioTest.replicaStoresNoColumnThatTheTableWasCreatedWith` fails without the fix. `replicaStoresNoCopyOfManyAddedColumns` is the expected failure. The shared list has no test of its own.
 
 **Rerun.** The reproduction passes with the shared list alone, which is all that an older table gets. With both changes, so do [the combined maxima](size-limits-of-history.md).

@@ -1,6 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -94,6 +95,27 @@ class WideTableScenarioTest {
     assertThat(measureReplicaState(Schema.parse("id INT", "id"), 50))
         .as("the bytes of a replica's state")
         .isLessThan(MAX_STATE_BYTES);
+  }
+
+  @Test
+  void addedColumnsWhoseCopiesExceedTheHeapAreRefused() {
+    var cluster = new SimulatedCluster(simulation, 1, Map.of("controller.replicas", "1"));
+    Schema narrow = Schema.parse("id INT", "id");
+    Lodestar client = createTable(cluster, narrow);
+    // The simulated heap allows 512 replicas.
+    awaitResult(
+        client.createTableAsync(
+            TableSpec.of("many", narrow).withBucketCount(260).withReplicaCount(1)));
+
+    addLongColumns(client, "wide");
+    assertThatThrownBy(() -> addLongColumns(client, "many")).hasMessageContaining("522 replicas");
+  }
+
+  private void addLongColumns(Lodestar client, String table) {
+    for (int index = 0; index < 250; index++) {
+      awaitResult(
+          client.getAdmin().addColumnAsync(table, Column.parse("a%0127d INT".formatted(index))));
+    }
   }
 
   /** Returns the length of the state at the start of a replica's log, which stays in the heap. */
