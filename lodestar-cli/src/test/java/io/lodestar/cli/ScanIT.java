@@ -23,7 +23,9 @@ import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
@@ -120,6 +122,34 @@ class ScanIT {
   @BeforeEach
   void restoreFileOpener() {
     getContext(client).setFileOpener(FileOpener.newDefault());
+  }
+
+  @Test
+  void includesColumnThatIsAddedAndWrittenDuringPlanning() {
+    Table growing =
+        client.createTable(TableSpec.of("growing", SCHEMA).withBucketCount(1).withReplicaCount(1));
+    // The plan reads a filter's constant between its fetches of the schema and of the offsets.
+    Number zero =
+        new AtomicInteger() {
+          private static final long serialVersionUID = 1L;
+
+          @Override
+          public String toString() {
+            try (Lodestar other = Lodestar.connectToCluster(cluster.getServers())) {
+              if (!other.openTable("growing").getSchema().hasColumn("reserved")) {
+                other.getAdmin().addColumn("growing", Column.parse("reserved INT"));
+                other.openTable("growing").upsertRow(Row.of("sku", 1).withValue("reserved", 7));
+              }
+            }
+            return "0";
+          }
+        };
+    List<Row> rows = new ArrayList<>();
+
+    growing.newScan().filter("sku", Comparison.Operator.GREATER, zero).forEachRow(rows::add);
+
+    assertThat(rows).hasSize(1);
+    assertThat(rows.getFirst().getValue("reserved")).isEqualTo(7);
   }
 
   @Test

@@ -158,19 +158,21 @@ public final class TableScan {
     }
     return table.applyWithSchema(
         schema -> {
-          List<Integer> columns =
-              columnNames == null
-                  ? IntStream.range(0, schema.getColumnCount()).boxed().toList()
-                  : columnNames.stream().map(schema::getColumnIndex).toList();
+          if (columnNames != null) {
+            // Fails before the wait for the leaders.
+            var unused = findColumnIndexes(schema);
+          }
           List<ColumnPredicate> filter =
               filters.stream().flatMap(parser -> parser.apply(schema).stream()).toList();
           List<Integer> buckets =
               BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), filter);
           TablePosition endOffsets = position.findEndOffsets(getContext(table), buckets);
+          // The changes below endOffsets may use a column that was added meanwhile.
+          Schema current = columnNames == null ? table.refreshInfo().schema() : schema;
           return new ScanPlan(
               table,
-              schema,
-              columns,
+              current,
+              findColumnIndexes(current),
               filter,
               endOffsets,
               Suppliers.memoize(() -> addExcludedBuckets(endOffsets, Set.copyOf(buckets))));
@@ -180,6 +182,12 @@ public final class TableScan {
   /** Plans the scan and passes every row to {@code action}, on the calling thread. */
   public void forEachRow(Consumer<Row> action) {
     plan().forEachRow(action);
+  }
+
+  private List<Integer> findColumnIndexes(Schema schema) {
+    return columnNames == null
+        ? IntStream.range(0, schema.getColumnCount()).boxed().toList()
+        : columnNames.stream().map(schema::getColumnIndex).toList();
   }
 
   private TableScan addFilter(Function<Schema, List<ColumnPredicate>> filter) {
