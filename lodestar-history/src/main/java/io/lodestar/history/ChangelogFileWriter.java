@@ -24,12 +24,13 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Streams one changelog file to the blob store. One thread uses it at a time; it blocks. */
 public final class ChangelogFileWriter implements AutoCloseable {
   public static final long NO_RATE_LIMIT = 0;
 
-  private final TableStore store;
+  private final @Nullable TableStore store;
   private final String name;
   private final OutputStream output;
   private final ChangelogWriter writer;
@@ -39,9 +40,19 @@ public final class ChangelogFileWriter implements AutoCloseable {
   }
 
   ChangelogFileWriter(TableStore store, Schema schema, String name, long maxBytesPerSecond) {
+    this(store, schema, name, createOutput(store, name, maxBytesPerSecond));
+  }
+
+  /** Writes to {@code output}. Whoever uploads those bytes must read them back. */
+  public ChangelogFileWriter(Schema schema, String name, OutputStream output) {
+    this(null, schema, name, output);
+  }
+
+  private ChangelogFileWriter(
+      @Nullable TableStore store, Schema schema, String name, OutputStream output) {
     this.store = store;
     this.name = name;
-    output = createOutput(store, name, maxBytesPerSecond);
+    this.output = output;
     writer = new ChangelogWriter(schema, output);
   }
 
@@ -120,7 +131,9 @@ public final class ChangelogFileWriter implements AutoCloseable {
         name,
         summary.rowCount(),
         file.countChanges());
-    store.verifyFile(file);
+    if (store != null) {
+      store.verifyFile(file);
+    }
     return file;
   }
 

@@ -2,6 +2,7 @@ package io.lodestar.history.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Streams;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryPlan.BucketPlan;
 import io.lodestar.core.history.HistoryPlan.PlannedFile;
@@ -18,18 +19,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Builds one {@link HistoryPlan}; {@link HistoryRpcs} describes the three kinds. Blocks. */
 public final class Planner {
+  /** The buckets that share one pass over the segments. */
+  private static final int BATCH_BUCKET_COUNT = 1024;
+
   private final RangeIndex index;
   private final Head head;
   private final UnaryOperator<String> locator;
   private final Duration lifetime;
   private final Map<String, Integer> fileNumbers = new HashMap<>();
   private final List<PlannedFile> files = new ArrayList<>();
+  private final Map<OffsetRange, List<SegmentIndex.Entry>> batchEntries = new HashMap<>();
   private int sliceCount;
 
   /** Creates a planner whose {@code locator} maps a file's name to its location in the plan. */
@@ -50,13 +57,10 @@ public final class Planner {
   }
 
   public HistoryPlan planChanges(List<OffsetRange> ranges, int maxSliceCount) {
-    index.prefetchEntries(
-        ranges.stream()
-            .filter(range -> range.startOffset() >= getEarliestOffset(range.bucket()))
-            .toList(),
-        maxSliceCount);
+    index.prefetchEntries(listRetainedRanges(ranges), maxSliceCount);
     return planBuckets(
         ranges,
+        batch -> findBatchEntries(listRetainedRanges(batch), maxSliceCount),
         range ->
             range.startOffset() < getEarliestOffset(range.bucket())
                 ? planExpired(range.bucket(), range.startOffset())
@@ -74,21 +78,39 @@ public final class Planner {
       index.getStore().reportUnreadableBases(new TreeMap<>(unreadableBases));
     }
     if (index.isRemote()) {
-      prefetchScan(ranges, maxSliceCount, unreadableBases);
+      index.prefetchEntries(listScanChanges(ranges, unreadableBases), maxSliceCount);
     }
     return planBuckets(
         ranges,
+        batch -> findBatchEntries(listScanChanges(batch, unreadableBases), maxSliceCount),
         range -> planRows(range.bucket(), range.endOffset(), maxSliceCount, unreadableBases));
   }
 
   public HistoryPlan planTime(List<Integer> buckets, long timestamp) {
     index.prefetchBases(buckets.stream().filter(bucket -> getEarliestOffset(bucket) > 0).toList());
     index.prefetchEntriesByTime(buckets, timestamp);
-    return planBuckets(buckets, bucket -> planBucketTime(bucket, timestamp));
+    return planBuckets(buckets, _ -> {}, bucket -> planBucketTime(bucket, timestamp));
   }
 
-  private void prefetchScan(
-      List<OffsetRange> ranges, int maxSliceCount, Map<Integer, Long> unreadableBases) {
+  private List<OffsetRange> listRetainedRanges(List<OffsetRange> ranges) {
+    return ranges.stream()
+        .filter(range -> range.startOffset() >= getEarliestOffset(range.bucket()))
+        .toList();
+  }
+
+  private void findBatchEntries(List<OffsetRange> ranges, int maxSliceCount) {
+    int maxTotalCount = HistoryRpcs.MAX_SLICE_COUNT / 2;
+    batchEntries.clear();
+    Streams.forEachPair(
+        ranges.stream(),
+        index
+            .findEntries(ranges, Math.min(maxSliceCount, maxTotalCount), maxTotalCount - sliceCount)
+            .stream(),
+        batchEntries::put);
+  }
+
+  private List<OffsetRange> listScanChanges(
+      List<OffsetRange> ranges, Map<Integer, Long> unreadableBases) {
     List<OffsetRange> retained =
         ranges.stream()
             .filter(range -> range.endOffset() >= getEarliestOffset(range.bucket()))
@@ -100,14 +122,20 @@ public final class Planner {
       changes.add(
           new OffsetRange(range.bucket(), base == null ? 0 : base.endOffset(), range.endOffset()));
     }
-    index.prefetchEntries(changes, maxSliceCount);
+    return changes;
   }
 
-  private <T> HistoryPlan planBuckets(List<T> requests, Function<T, BucketPlan> planner) {
+  private <T> HistoryPlan planBuckets(
+      List<T> requests, Consumer<List<T>> batchPreparer, Function<T, BucketPlan> planner) {
     List<BucketPlan> buckets = new ArrayList<>();
     for (T request : requests) {
       if (sliceCount >= HistoryRpcs.MAX_SLICE_COUNT / 2) {
         break;
+      }
+      if (buckets.size() % BATCH_BUCKET_COUNT == 0) {
+        batchPreparer.accept(
+            requests.subList(
+                buckets.size(), Math.min(requests.size(), buckets.size() + BATCH_BUCKET_COUNT)));
       }
       buckets.add(planner.apply(request));
     }
@@ -137,7 +165,9 @@ public final class Planner {
     int maxCount = Math.min(maxSliceCount, HistoryRpcs.MAX_SLICE_COUNT / 2);
     List<Slice> changes = new ArrayList<>();
     long offset = range.startOffset();
-    for (SegmentIndex.Entry entry : index.findEntries(range, maxCount)) {
+    for (SegmentIndex.Entry entry :
+        Objects.requireNonNullElseGet(
+            batchEntries.get(range), () -> index.findEntries(range, maxCount))) {
       long endOffset = Math.min(entry.range().endOffset(), range.endOffset());
       changes.add(addSlice(entry.fileName(), entry.fileLength(), offset, endOffset));
       offset = endOffset;

@@ -1,7 +1,6 @@
 package io.lodestar.history.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.history.VersionRange;
@@ -9,7 +8,6 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
-import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.SegmentIndex;
@@ -55,32 +53,15 @@ public final class RangeIndex {
    * are contiguous, and the first contains the start offset.
    */
   public List<SegmentIndex.Entry> findEntries(OffsetRange range, int maxCount) {
-    int bucket = range.bucket();
-    long endOffset = Math.min(range.endOffset(), head.tiered().offsets()[bucket]);
-    List<SegmentIndex.Entry> entries = new ArrayList<>();
-    long offset = range.startOffset();
-    while (offset < endOffset && entries.size() < maxCount) {
-      long segmentOffset = offset;
-      for (SegmentIndex.Entry entry :
-          readEntries(bucket, SegmentSearch.Target.ofChange(bucket, offset))) {
-        FileRange found = entry.range();
-        if (found.startOffset() <= offset
-            && found.endOffset() > offset
-            && offset < endOffset
-            && entries.size() < maxCount) {
-          entries.add(entry);
-          offset = found.endOffset();
-        }
-      }
-      checkState(
-          offset > segmentOffset,
-          "commit %s of table '%s' has no file for offset %s of bucket %s",
-          head.sequence(),
-          head.table().name(),
-          offset,
-          bucket);
-    }
-    return entries;
+    return findEntries(List.of(range), maxCount, Integer.MAX_VALUE).getFirst();
+  }
+
+  /**
+   * Returns the entries of each of {@code ranges}, until there are {@code maxTotalCount} in all.
+   */
+  List<List<SegmentIndex.Entry>> findEntries(
+      List<OffsetRange> ranges, int maxCount, int maxTotalCount) {
+    return new EntrySearch(store, head, search, ranges, maxCount).findEntries(maxTotalCount);
   }
 
   /**

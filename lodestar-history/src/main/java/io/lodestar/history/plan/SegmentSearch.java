@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -65,18 +66,26 @@ final class SegmentSearch {
   }
 
   @Nullable Segment findSegment(Target target) {
+    int found =
+        findSegmentIndex(
+            target, index -> target.isReachedBy(store.readFrontier(segments.get(index))));
+    return found == segments.size() ? null : segments.get(found);
+  }
+
+  /** {@code isReached} tests {@code target} by segment index. The segment count stands for none. */
+  int findSegmentIndex(Target target, IntPredicate isReached) {
     Bounds bounds = findBounds(target);
     int low = bounds.low();
     int high = bounds.high();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (target.isReachedBy(store.readFrontier(segments.get(middle)))) {
+      if (isReached.test(middle)) {
         high = middle;
       } else {
         low = middle + 1;
       }
     }
-    return low == segments.size() ? null : segments.get(low);
+    return low;
   }
 
   /**

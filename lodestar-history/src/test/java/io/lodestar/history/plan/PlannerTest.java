@@ -9,7 +9,6 @@ import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryPlan.BucketPlan;
 import io.lodestar.core.history.HistoryPlan.Slice;
 import io.lodestar.core.history.OffsetRange;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.TestTable;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.parquet.FileSlice;
@@ -95,7 +94,6 @@ class PlannerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "small-cache-stalls-planning", symptom = "the requests for one index")
   void planReadsNoIndexAgainIfTheIndexesExceedTheCache() throws IOException {
     assertThat(countMaxRequestsPerObject(/* cacheBytes= */ 4096))
         .as("the requests for one index")

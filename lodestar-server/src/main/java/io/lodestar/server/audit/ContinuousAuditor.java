@@ -107,14 +107,20 @@ public final class ContinuousAuditor {
         .thenAccept(audits -> audits.forEach(this::addEntry))
         .thenCompose(_ -> Futures.sleep(shard.getLoop(), pollIntervalNanos))
         .thenCompose(
-            _ ->
-                Futures.repeatWhile(
-                    shard.getLoop(),
-                    () -> !shard.isClosed(),
-                    () ->
-                        runNextStep()
-                            .thenCompose(_ -> saveAudits())
-                            .thenCompose(_ -> waitForThrottle())));
+            _ -> Futures.repeatWhile(shard.getLoop(), () -> !shard.isClosed(), this::runIteration));
+  }
+
+  /** An unexpected failure must not end the audits for the life of the process. */
+  private CompletableFuture<Empty> runIteration() {
+    return completedFuture(Empty.INSTANCE)
+        .thenCompose(_ -> runNextStep())
+        .thenCompose(_ -> saveAudits())
+        .thenCompose(_ -> waitForThrottle())
+        .exceptionallyCompose(
+            failure -> {
+              LOG.error("A step of the continuous audit failed", failure);
+              return Futures.sleep(shard.getLoop(), startDelayNanos).thenApply(_ -> Empty.INSTANCE);
+            });
   }
 
   /** May be called on any thread. */

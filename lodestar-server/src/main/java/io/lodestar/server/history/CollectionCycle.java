@@ -58,7 +58,7 @@ final class CollectionCycle {
   }
 
   void poll() {
-    Commit commit = publisher.findMarkedCommit();
+    Commit commit = publisher.findCollectableCommit();
     if (commit == null || busy || backoff.isWaiting()) {
       return;
     }
@@ -74,7 +74,8 @@ final class CollectionCycle {
         }
       }
       case AWAITING_WRITERS -> {
-        if (countElapsedLifetimes(progress) < 0.25 || maintenance.hasJobBefore(fence)) {
+        if (countElapsedLifetimes(progress) < 0.25
+            || maintenance.hasJobBefore(commit.head(), fence)) {
           return;
         }
         if (publisher.getState().getFence() < fence) {
@@ -86,7 +87,7 @@ final class CollectionCycle {
       case AWAITING_READERS -> {
         String head = requireNonNull(progress.head());
         if (countElapsedLifetimes(progress) >= 1
-            && !maintenance.hasJobBefore(ObjectNames.parseStamp(head))) {
+            && !maintenance.hasJobBefore(commit.head(), ObjectNames.parseStamp(head))) {
           runStep(
               collectGarbage(
                   progress,

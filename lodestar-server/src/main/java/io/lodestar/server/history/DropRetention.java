@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Lists the dropped tables and ends their retention, on the controller's leader. */
@@ -47,8 +48,8 @@ final class DropRetention {
             context.getService().getNode().config().get(Settings.HISTORY_DROP_RETENTION));
   }
 
-  /** Nothing expires while {@code restoring}, since the restore may be reading that table. */
-  void poll(boolean restoring) {
+  /** A table does not expire while it {@code isRestoreSource}. */
+  void poll(Predicate<UUID> isRestoreSource) {
     new TreeMap<>(context.getState().getPurges().getRequests())
         .forEach((uuid, name) -> runOnce(uuid, () -> completePurge(uuid, name)));
     long ageMicros = controller.getAgeMicros();
@@ -61,7 +62,8 @@ final class DropRetention {
               if (startAgeMicros == null) {
                 runOnce(
                     uuid, () -> context.propose(new HistoryCommand.RetainTable(uuid, ageMicros)));
-              } else if (ageMicros - startAgeMicros >= retentionMicros && !restoring) {
+              } else if (ageMicros - startAgeMicros >= retentionMicros
+                  && !isRestoreSource.test(uuid)) {
                 runOnce(uuid, () -> runPurge(uuid, table.name()));
               }
             });

@@ -73,6 +73,13 @@ final class HistoryLeader {
     return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
+  CompletableFuture<Empty> offerBases(TableMaintenance.OfferBases offer) {
+    TableMetadata table = context.findTable(offer.tableUuid());
+    return table == null
+        ? CompletableFuture.completedFuture(Empty.INSTANCE)
+        : getWork(table.info()).maintenance().commitBases(offer.stamp(), offer.bases());
+  }
+
   RestorePins getPins() {
     return pins;
   }
@@ -107,7 +114,7 @@ final class HistoryLeader {
       work.maintenance().poll();
       work.publisher().poll();
     }
-    dropRetention.poll(restorer.isRestoring());
+    dropRetention.poll(restorer::mayReadTable);
     pins.poll();
     purger.poll();
     dispatcher.poll();

@@ -63,6 +63,8 @@ final class HistoryModule implements ControllerModule {
                 .addDamageReport(
                     report.tableUuid(), table -> table.getMetadataRepairer().addReport()));
     context.registerLeaderRpc(
+        TableMaintenance.OFFER_BASES, (offer, _) -> getLeader().offerBases(offer));
+    context.registerLeaderRpc(
         ChangelogRepairer.REPORT_FILE,
         (report, _) ->
             getLeader()

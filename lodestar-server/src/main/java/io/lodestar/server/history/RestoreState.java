@@ -156,22 +156,11 @@ final class RestoreState {
   }
 
   /**
-   * A table that borrows nothing from its start needs no pin, because no plan names such a file.
+   * The pins stay, since a backup or another cluster may use an earlier head that borrows files.
    */
   void recordCreation(UUID tableUuid) {
-    PendingRestore restore = pending.remove(tableUuid);
-    if (restore == null) {
-      return;
-    }
-    loading.add(tableUuid);
-    PendingRestore.Progress progress = restore.progress();
-    // An external pin stays until its object has been deleted.
-    if (progress != null
-        && progress.linked()
-        && !progress.borrowsFiles()
-        && pins.getOrDefault(tableUuid, List.of()).stream()
-            .allMatch(pin -> pin.externalId() == null)) {
-      pins.remove(tableUuid);
+    if (pending.remove(tableUuid) != null) {
+      loading.add(tableUuid);
     }
   }
 

@@ -1,26 +1,44 @@
 package io.lodestar.server.history;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.TreeMultiset;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
 import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.maintenance.BasePolicy;
 import io.lodestar.history.maintenance.BaseTask;
+import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.server.concurrent.Backoff;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Starts one table's compaction, base writing and retention when they are due. */
 final class TableMaintenance {
+  /** The result of a {@link BaseTask} with {@code stamp}. */
+  record OfferBases(UUID tableUuid, long stamp, List<Base> bases) {}
+
+  /**
+   * Hands bases to whichever node leads now. It completes once they are committed or superseded.
+   */
+  static final RpcMethod<OfferBases, Empty> OFFER_BASES =
+      RpcMethod.of("history.offerBases", OfferBases.class, Empty.class, Permission.NODE);
+
+  /** The time in which workers reach a new leader, which would otherwise repeat their tasks. */
+  private static final long OFFER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final LeaderContext context;
+  private final long firstBaseJobNanos;
   private final TablePublisher publisher;
   private final TaskDispatcher dispatcher;
   private final TableCompactor compactor;
@@ -32,6 +50,7 @@ final class TableMaintenance {
   private final MetadataRepairer metadataRepairer;
   private final ExpiryPreparer expiry;
   private final BaseCopier baseCopier;
+  private final Map<List<Base>, CompletableFuture<Empty>> baseCommits = new HashMap<>();
   private int baseJobCount;
   private boolean expiring;
 
@@ -39,6 +58,7 @@ final class TableMaintenance {
     this.context = context;
     this.publisher = publisher;
     this.dispatcher = dispatcher;
+    firstBaseJobNanos = context.getLoop().getNanoTime() + OFFER_DELAY_NANOS;
     compactor = new TableCompactor(context, publisher, dispatcher);
     repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
     changelogRepairer = new ChangelogRepairer(context, publisher, dispatcher, jobStamps);
@@ -69,10 +89,9 @@ final class TableMaintenance {
   }
 
   /** Returns whether a job is in progress that started before commit {@code sequence}. */
-  boolean hasJobBefore(long sequence) {
+  boolean hasJobBefore(Head head, long sequence) {
     return (!jobStamps.isEmpty() && jobStamps.elementSet().first() < sequence)
-        || requireNonNull(publisher.findLastMarkedHead()).compactions().stream()
-            .anyMatch(compaction -> compaction.stamp() < sequence);
+        || head.compactions().stream().anyMatch(compaction -> compaction.stamp() < sequence);
   }
 
   void poll() {
@@ -90,12 +109,41 @@ final class TableMaintenance {
     changelogRepairer.poll();
     metadataRepairer.poll(commit);
     baseCopier.poll(head);
-    if (!baseBackoff.isWaiting()) {
+    if (!baseBackoff.isWaiting() && context.getLoop().getNanoTime() - firstBaseJobNanos >= 0) {
       // Half the nodes at most, so that compaction is not queued behind long tasks.
       int maxJobCount = Math.ceilDiv(dispatcher.countWorkers(), 2) - baseJobCount;
-      BasePolicy.selectBuckets(head, context.getOptions(), nowMicros, busyBuckets::get, maxJobCount)
+      var excludedBuckets = (BitSet) busyBuckets.clone();
+      baseCommits
+          .keySet()
+          .forEach(bases -> bases.forEach(base -> excludedBuckets.set(base.bucket())));
+      BasePolicy.selectBuckets(
+              head, context.getOptions(), nowMicros, excludedBuckets::get, maxJobCount)
           .forEach(buckets -> startBaseJob(head, buckets));
     }
+  }
+
+  /** Commits {@code bases} once, although both the task's response and its offer carry them. */
+  CompletableFuture<Empty> commitBases(long stamp, List<Base> bases) {
+    Head head = publisher.findLastMarkedHead();
+    if (bases.stream()
+        .allMatch(
+            base ->
+                head != null
+                    && base.endOffset() <= head.baseSummaries().get(base.bucket()).endOffset())) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    CompletableFuture<Empty> commit = baseCommits.get(bases);
+    if (commit == null) {
+      jobStamps.add(stamp);
+      commit = publisher.submitUpdate(new HistoryUpdate.AddBases(bases));
+      baseCommits.put(bases, commit);
+      commit.whenComplete(
+          (_, _) -> {
+            baseCommits.remove(bases);
+            jobStamps.remove(stamp);
+          });
+    }
+    return commit;
   }
 
   private void pollExpiry(Head head, long nowMicros) {
@@ -123,9 +171,7 @@ final class TableMaintenance {
             result -> {
               skippedBuckets.addAll(buckets);
               result.bases().forEach(base -> skippedBuckets.remove(base.bucket()));
-              return result.bases().isEmpty()
-                  ? CompletableFuture.completedFuture(Empty.INSTANCE)
-                  : publisher.submitUpdate(new HistoryUpdate.AddBases(result.bases()));
+              return commitBases(stamp, result.bases());
             })
         .whenComplete(
             (_, failure) -> {

@@ -59,6 +59,9 @@ final class TablePublisher {
   /** The newest commit that has a marker, or null until the first recovery. */
   private @Nullable Commit marked;
 
+  /** A commit whose marker could be read, but not uploaded again, as in a full store. */
+  private @Nullable Commit readable;
+
   private @Nullable QueuedUpdate repair;
   private boolean needsRelocation;
   private boolean busy;
@@ -96,6 +99,16 @@ final class TablePublisher {
     return marked != null && marked.head().sequence() == state.getPublished().sequence()
         ? marked
         : null;
+  }
+
+  /**
+   * Like {@link #findMarkedCommit}, but the marker need not be durable: the controller's log has
+   * its content.
+   */
+  @Nullable Commit findCollectableCommit() {
+    return readable != null && readable.headName().equals(state.getPublished().head())
+        ? readable
+        : findMarkedCommit();
   }
 
   /** Returns the newest head with a marker, also during a commit, or null before the recovery. */
@@ -313,7 +326,14 @@ final class TablePublisher {
                   .propose(new HistoryCommand.AdoptMarker(table.id(), newer.get()))
                   .thenApply(_ -> newer.get());
             })
-        .thenCompose(marker -> context.runBlocking(() -> loadCommit(marker, definition, nowMicros)))
+        .thenCompose(
+            marker ->
+                context
+                    .runBlocking(() -> loadCommit(marker, definition, nowMicros))
+                    .exceptionallyCompose(
+                        failure ->
+                            loadReadableCommit(marker)
+                                .thenCompose(_ -> CompletableFuture.failedFuture(failure))))
         .thenCompose(
             commit ->
                 commit.map(CompletableFuture::completedFuture).orElseGet(this::replaceLostHead))
@@ -361,6 +381,16 @@ final class TablePublisher {
                             0,
                             lost.sequence()))
                     .thenApply(_ -> commit));
+  }
+
+  private CompletableFuture<?> loadReadableCommit(Marker marker) {
+    return context
+        .runBlocking(
+            () -> {
+              String headName = store.readMarker(marker.sequence()).head();
+              return new Commit(headName, store.readHead(headName));
+            })
+        .handle((commit, _) -> readable = commit);
   }
 
   private CompletableFuture<Commit> detectMove(Commit commit) {

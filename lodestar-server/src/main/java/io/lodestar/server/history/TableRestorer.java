@@ -172,6 +172,21 @@ final class TableRestorer {
         : CompletableFuture.completedFuture(new RestoreStatus(null, null));
   }
 
+  /**
+   * Returns whether a restore without a table reads {@code tableUuid}, or has yet to find its
+   * source.
+   */
+  boolean mayReadTable(UUID tableUuid) {
+    RestoreState state = context.getState().getRestores();
+    return restores.entrySet().stream()
+            .anyMatch(
+                restore ->
+                    !restore.getValue().isDone()
+                        && !runnersByRequestId.containsKey(restore.getKey()))
+        || state.getPending().values().stream()
+            .anyMatch(restore -> restore.point().table().uuid().equals(tableUuid));
+  }
+
   boolean isRestoring() {
     return !restores.values().stream().allMatch(CompletableFuture::isDone);
   }

@@ -7,9 +7,11 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.blob.StoreGeneration;
+import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.context.ControllerClient;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.storage.disk.IoClass;
 import java.io.IOException;
@@ -38,6 +40,9 @@ final class TaskWorker {
 
   private static final long MAX_BUSY_NANOS = TimeUnit.MINUTES.toNanos(15);
 
+  private static final long OFFER_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  private final ControllerClient controller;
   private final EventLoop loop;
   private final HistoryReader reader;
   private final StoreProbe probe;
@@ -51,6 +56,7 @@ final class TaskWorker {
   TaskWorker(NodeContext node, HistoryReader reader, StoreProbe probe) {
     this.probe = probe;
     this.reader = reader;
+    controller = node.controller();
     loop = node.controlLoop();
     lastEndNanos = loop.getNanoTime() - MIN_PAUSE_NANOS;
     executor =
@@ -69,11 +75,34 @@ final class TaskWorker {
     long seed = loop.getRandom().nextLong();
     return Futures.callBlocking(executor, loop, () -> runBlocking(task, seed))
         .whenComplete(
-            (_, _) -> {
+            (result, failure) -> {
+              if (failure == null
+                  && task instanceof BaseTask baseTask
+                  && !result.bases().isEmpty()) {
+                offerBases(
+                    new TableMaintenance.OfferBases(
+                        baseTask.table().uuid(), baseTask.stamp(), result.bases()),
+                    loop.getNanoTime() + OFFER_TIMEOUT_NANOS);
+              }
               busy = false;
               lastEndNanos = loop.getNanoTime();
             })
         .exceptionallyCompose(this::explainFailure);
+  }
+
+  /** The task's response is lost if the leader has changed. */
+  private void offerBases(TableMaintenance.OfferBases offer, long deadlineNanos) {
+    controller
+        .callLeader(TableMaintenance.OFFER_BASES, offer, deadlineNanos - loop.getNanoTime())
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null
+                  && RpcException.from(failure).getError() == RpcError.OUTCOME_UNKNOWN
+                  && deadlineNanos - loop.getNanoTime() > 0) {
+                offerBases(offer, deadlineNanos);
+              }
+            },
+            loop);
   }
 
   /** Lets the controller avoid a node that can read the blob store but not write to it. */

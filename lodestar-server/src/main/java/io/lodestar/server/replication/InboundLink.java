@@ -92,6 +92,9 @@ final class InboundLink {
 
   void tick(int timeoutTicks) {
     if (++silentTicks > timeoutTicks) {
+      if (!ledGroups.isEmpty()) {
+        peers.getTimeout().recordTimeout(nodeId);
+      }
       close();
     }
   }

@@ -97,7 +97,7 @@ final class OutboundLink implements ConnectionListener {
   }
 
   boolean isSilent() {
-    return silentTicks > options.electionTicks();
+    return silentTicks > peers.getTimeout().getTicks();
   }
 
   /** Returns 0 unless the link is answering. */
@@ -206,7 +206,10 @@ final class OutboundLink implements ConnectionListener {
       if (ticksSinceAnswer >= options.retryTicks()) {
         connectIfDisconnected();
       }
-    } else if (ticksSinceAnswer > options.electionTicks()) {
+    } else if (ticksSinceAnswer > peers.getTimeout().getTicks()) {
+      if (reachable && !ledGroups.isEmpty()) {
+        peers.getTimeout().recordTimeout(node.id());
+      }
       fail("it does not answer heartbeats");
     } else if (++ticksSinceHeartbeat >= options.retryTicks()) {
       sendHeartbeat();
@@ -292,7 +295,7 @@ final class OutboundLink implements ConnectionListener {
         || requireNonNull(connections).messages.getConnection().isTlsHandshakePending()) {
       deliveredByteCount = byteCount;
       ticksSinceDelivery = 0;
-    } else if (ticksSinceDelivery > options.electionTicks() + options.retryTicks()) {
+    } else if (ticksSinceDelivery > peers.getTimeout().getTicks() + options.retryTicks()) {
       awaitingPadding = true;
       fail("it answers heartbeats, but receives no messages");
       return false;
@@ -309,6 +312,7 @@ final class OutboundLink implements ConnectionListener {
     if (!reachable || canAcknowledge != peerCanAcknowledge) {
       reachable = true;
       peerCanAcknowledge = canAcknowledge;
+      peers.getTimeout().recordContact(node.id());
       logger.info(
           "Node {} endpoint {} is {}",
           node.id(),

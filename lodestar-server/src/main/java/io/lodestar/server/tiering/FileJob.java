@@ -9,7 +9,6 @@ import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.LogSummary;
-import io.lodestar.history.metadata.TableStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ final class FileJob {
   private static final long BUCKET_ENDED = Long.MAX_VALUE;
 
   private final TieringContext context;
-  private final TableStore store;
+  private final Function<Schema, ChangelogFileWriter> writerFactory;
   private final String name;
   private final long maxByteCount;
   private final ArrayDeque<Input> inputs;
@@ -63,9 +63,14 @@ final class FileJob {
   private long byteCount;
   private int day;
 
-  FileJob(TieringContext context, TableStore store, String name, List<Input> inputs) {
+  FileJob(
+      TieringContext context,
+      Function<Schema, ChangelogFileWriter> writerFactory,
+      String name,
+      List<Input> inputs,
+      long maxInputBytes) {
     this.context = context;
-    this.store = store;
+    this.writerFactory = writerFactory;
     this.name = name;
     this.inputs = new ArrayDeque<>(inputs);
     unreadInputs = new ArrayDeque<>(inputs);
@@ -73,7 +78,9 @@ final class FileJob {
     // larger files, because each costs an upload and two calls to the controller.
     long backlogBytes = inputs.stream().mapToLong(input -> input.backlog().estimatedBytes()).sum();
     maxByteCount =
-        Math.max(2 * context.fileBytes(), Math.min(backlogBytes / 2, MAX_CATCH_UP_FILE_BYTES));
+        Math.min(
+            maxInputBytes,
+            Math.max(2 * context.fileBytes(), Math.min(backlogBytes / 2, MAX_CATCH_UP_FILE_BYTES)));
   }
 
   /** The result completes on the control loop. */
@@ -211,7 +218,7 @@ final class FileJob {
   private boolean admitChanges(long timestampMicros, long inputBytes, long logChecksum) {
     Backlog backlog = inputs.element().backlog();
     if (writer == null) {
-      writer = new ChangelogFileWriter(store, getSchema(), name);
+      writer = writerFactory.apply(getSchema());
       day = ChangelogFile.getDay(timestampMicros);
     } else if (isFull() || ChangelogFile.getDay(timestampMicros) != day) {
       remaining.add(backlog);

@@ -5,6 +5,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
@@ -14,8 +15,10 @@ import io.lodestar.server.history.TieringRpcs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,7 @@ final class TableTiering {
   private final HistoryService history;
 
   private final TableInfo table;
+  private final Function<List<Backlog>, Optional<UploadRelay>> relayFinder;
   private final Backoff roundBackoff;
   private final TieredOffsetPoller offsetPoller;
   private long roundStartNanos;
@@ -41,7 +45,12 @@ final class TableTiering {
   private boolean isRoundRequested;
 
   TableTiering(
-      TieringContext context, HistoryService history, List<ShardTiering> shards, TableInfo table) {
+      TieringContext context,
+      HistoryService history,
+      List<ShardTiering> shards,
+      TableInfo table,
+      Function<List<Backlog>, Optional<UploadRelay>> relayFinder) {
+    this.relayFinder = relayFinder;
     this.context = context;
     this.history = history;
 
@@ -149,7 +158,30 @@ final class TableTiering {
     }
     var names = new ObjectNames(terms.stamp(), context.loop().getRandom().nextLong());
     TableStore store = history.getReader().getStore().getTable(table.uuid());
-    return new FileJob(context, store, names.newChangelogName(), inputs).start();
+    String name = names.newChangelogName();
+    return relayFinder
+        .apply(backlogs)
+        .map(
+            relay ->
+                relay.runJob(
+                    table.uuid(),
+                    terms.generation(),
+                    buffer ->
+                        new FileJob(
+                            context,
+                            schema -> new ChangelogFileWriter(schema, name, buffer),
+                            name,
+                            inputs,
+                            UploadRelay.MAX_FILE_BYTES)))
+        .orElseGet(
+            () ->
+                new FileJob(
+                        context,
+                        schema -> new ChangelogFileWriter(store, schema, name),
+                        name,
+                        inputs,
+                        Long.MAX_VALUE)
+                    .start());
   }
 
   private CompletableFuture<List<Backlog>> offerFile(FileJob.Result result, List<Backlog> all) {

@@ -47,6 +47,7 @@ final class TieringDelegator {
   private long failureCount;
   private boolean busy;
   private boolean delegating;
+  private boolean isStoreUnusable;
 
   TieringDelegator(NodeContext node, StoreProbe probe, List<ShardTiering> shards) {
     this.node = node;
@@ -66,14 +67,20 @@ final class TieringDelegator {
             });
   }
 
+  /** Returns whether the last probe of the blob store failed. */
+  boolean isStoreUnusable() {
+    return isStoreUnusable;
+  }
+
   /** Delegates {@code stalledBacklogs}, whose rounds fail or hang, if the store is the cause. */
   void poll(List<Backlog> stalledBacklogs) {
-    if (busy || stalledBacklogs.isEmpty()) {
+    if (busy || (stalledBacklogs.isEmpty() && !isStoreUnusable)) {
       return;
     }
     busy = true;
     probe
         .checkWritable()
+        .whenComplete((_, failure) -> isStoreUnusable = failure != null)
         .thenRun(() -> delegating = false)
         .exceptionallyCompose(
             failure ->

@@ -20,6 +20,7 @@ import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,6 +46,7 @@ public final class TieringService {
   private final HistoryService history;
   private final TieringContext context;
   private final TieringDelegator delegator;
+  private final UploadRelay relay;
 
   /** Apart from the context's executor, whose threads wait for uploads. */
   private final Executor encoderExecutor;
@@ -81,6 +83,7 @@ public final class TieringService {
         node.environment().newBackgroundExecutor("tiering-encode", threadCount, () -> maxBacklog);
     encoders = new TieringEncoderPool(config.getMachine().heapBytes());
     delegator = new TieringDelegator(node, history.getStoreProbe(), shards);
+    relay = new UploadRelay(node, history);
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
     node.rpcServer()
         .registerImmediate(
@@ -119,6 +122,19 @@ public final class TieringService {
       table.requestRound();
     }
     return Empty.INSTANCE;
+  }
+
+  /**
+   * Returns the relay if the store is unusable, and no follower can tier one of {@code backlogs}.
+   */
+  private Optional<UploadRelay> findRelay(List<Backlog> backlogs) {
+    return delegator.isStoreUnusable()
+            && relay.hasOtherNodes()
+            && backlogs.stream()
+                .map(backlog -> node.metadata().get().findPlacement(backlog.groupId()))
+                .anyMatch(placement -> placement != null && placement.getHosts().size() == 1)
+        ? Optional.of(relay)
+        : Optional.empty();
   }
 
   private void collectBacklogs() {
@@ -166,7 +182,8 @@ public final class TieringService {
             }
             TableTiering tiering =
                 tables.computeIfAbsent(
-                    tableId, _ -> new TableTiering(context, history, shards, table.info()));
+                    tableId,
+                    _ -> new TableTiering(context, history, shards, table.info(), this::findRelay));
             tiering.poll(backlogs, bucketsByTable.get(tableId));
             polledTables.add(tiering);
             if (tiering.isStalled()) {

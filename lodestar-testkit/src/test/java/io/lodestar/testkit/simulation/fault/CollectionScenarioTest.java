@@ -9,7 +9,6 @@ import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
@@ -45,9 +44,6 @@ class CollectionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "elections-discard-bases",
-      symptom = "a base is committed despite the elections")
   void electionAfterEachBaseUploadDoesNotStopBases() {
     var scenario =
         new Scenario(

@@ -4,19 +4,29 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BaseSummary;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.audit.AuditRpcs;
+import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -285,6 +295,52 @@ class DamagedChangelogScenarioTest {
                 && location.hashCode() % lossDivisor == 0,
         /* clearsCaches= */ true,
         /* deletes= */ true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".bases", ".index", ".head"})
+  void metadataIsRepairedAfterExpiry(String suffix) {
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(1),
+            3,
+            Map.of("history.base-interval", "1s", "history.plan-lifetime", "1h"));
+    Simulation simulation = cluster.getSimulation();
+    Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+    Table ids =
+        simulation.await(
+            "the table exists",
+            SimulatedCluster.TIMEOUT,
+            client.createTableAsync(
+                TableSpec.of("ids", Schema.parse("id INT", "id"))
+                    .withBucketCount(2)
+                    .withOptions(Map.of("retention", "20s"))));
+    for (int id = 0; id < 40; id++) {
+      simulation.await(
+          "the write ends",
+          SimulatedCluster.TIMEOUT,
+          ids.writeAsync(Write.upsert(Row.of("id", id))));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    HistoryReader reader = new BlobChecker(cluster, ids.getInfo()).getReader();
+    RangeIndex index = reader.openIndex(ids.getInfo());
+    assertThat(index.getHead().earliestOffsets()).doesNotContain(0);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    index
+        .getStore()
+        .forEachReachable(
+            reader.findMarker(ids.getInfo().uuid()).head(),
+            name -> {
+              if (name.endsWith(suffix)) {
+                cluster.getBlobs().getObjects().remove(index.getStore().getLocation(name));
+              }
+            });
+    cluster.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(90));
+
+    Head head = new BlobChecker(cluster, ids.getInfo()).getHead();
+    assertThat(Arrays.stream(head.earliestOffsets()).sum()).as("expired changes").isEqualTo(40);
+    assertThat(head.baseSummaries().stream().mapToLong(BaseSummary::rowCount).sum()).isEqualTo(40);
   }
 
   private void verifyRepair(Predicate<String> isLost, boolean clearsCaches, boolean deletes) {

@@ -83,9 +83,6 @@ class ExhaustedResourceScenarioTest {
 
   /** Blocking tasks wait for a core, and the controller's leader misses a timeout every 4 s. */
   @Test
-  @ExpectedFailure(
-      bug = "controller-elections-stall-history",
-      symptom = "replicas with the write tiered after five minutes")
   void historyAdvancesWithoutSpareCpu() {
     var scenario = new Scenario(1, 3, Map.of("tiering.interval", "30s"));
     scenario.stopLoad();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.util.Map;
@@ -19,9 +18,6 @@ class FullStoreCollectionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "election-stops-collection-of-full-store",
-      symptom = "\\[collected objects\\].*Expecting any elements of:\\s+\\[\\]")
   void fullStoreIsCollectedAfterElection() {
     verifyCollection(/* restartsLeader= */ true);
   }

@@ -38,9 +38,6 @@ class OpenBugScenarioTest {
   private final SimulatedClient client = cluster.startClient(Duration.ofSeconds(60));
 
   @Test
-  @ExpectedFailure(
-      bug = "sole-replica-is-not-tiered",
-      symptom = "the tiered offset after 5 minutes")
   void soleReplicaIsTieredWhileOnlyOtherNodesReachTheBlobStore() {
     TimedTable table = createTable(1);
     var info = table.getTable().getInfo();

@@ -95,6 +95,21 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
   }
 
   @Test
+  void stalledRestoreDelaysOnlyTheExpiryOfItsSource() {
+    await(
+        admin.createTableAsync(
+            TableSpec.of("other", Schema.parse("id INT", "id")).withBucketCount(1)));
+    await(admin.dropTableAsync("source"));
+    await(admin.dropTableAsync("other"));
+    startStalledRestore(admin, 0);
+    simulation.runFor(DROP_RETENTION.plusMinutes(1));
+
+    assertThat(await(admin.listDroppedTablesAsync()))
+        .extracting(DroppedTable::name)
+        .containsExactly("source");
+  }
+
+  @Test
   void purgeCancelsPreparingRestore() {
     CompletableFuture<TableInfo> restore = startStalledRestore(admin, 0);
 

@@ -33,13 +33,21 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** A cluster whose table {@code source} has compacted files and bases, for restore scenarios. */
 abstract class RestoreScenario {
+  static final Duration DROP_RETENTION = Duration.ofMinutes(15);
   static final Map<String, String> SETTINGS =
       Map.of(
-          "tiering.interval", "500ms",
-          "history.compaction-interval", "1s",
-          "history.base-interval", "2s",
-          "history.plan-lifetime", "2s",
-          "controller.snapshot-entries", "3");
+          "history.drop-retention",
+          DROP_RETENTION.toSeconds() + "s",
+          "tiering.interval",
+          "500ms",
+          "history.compaction-interval",
+          "1s",
+          "history.base-interval",
+          "2s",
+          "history.plan-lifetime",
+          "2s",
+          "controller.snapshot-entries",
+          "3");
 
   final Simulation simulation = new Simulation(Long.getLong("seed", 1));
   final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, SETTINGS);
