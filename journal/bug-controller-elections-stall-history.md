@@ -1,6 +1,6 @@
 # Without spare CPU, changes of the controller's leader stall history
 
-Status: open.
+Status: fixed.
 
 **Found by.** The [promise check](promise-check.md), with three nodes per two cores.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** Links have a fixed timeout of 1 s, and each new leader reads a table's history before it accepts files. In the simulator, with blocking tasks of 0.3 to 1 s and the leader paused for 1.5 s in every 4 s, a write is not published in five minutes. Without the pauses it is.
 
-**Possible fix.** A timeout for the controller's links that grows after each needless election. It would delay the failover after a pause, and was not attempted, for lack of time.
+**Fix.** `LinkTimeout` counts the timeouts of the controller's leader whose node was back within 8 s. From the third on, each doubles the timeout, up to 8 s. Two minutes without one undo a step.
 
-**Tests.** `ExhaustedResourceScenarioTest.historyAdvancesWithoutSpareCpu` is expected to fail. It models the lack of CPU; the case was not repeated on processes.
+**Tests.** `ExhaustedResourceScenarioTest.historyAdvancesWithoutSpareCpu` was an expected failure. `LinkTimeoutTest` covers the decay.
+
+**Cost.** After repeated short pauses, the controller takes up to 8 s to replace a silent leader. A crash, which closes the connections, and the buckets' failover are unaffected.

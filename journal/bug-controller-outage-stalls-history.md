@@ -5,5 +5,7 @@ Status: open.
 - **Found by** a developer (a model), and at first documented as a limit.
 - **Symptom:** A bucket acknowledges a write while the controller has no majority. After five minutes, history still lacks it.
 - **Cause:** Only the controller's leader commits history.
-- **Possible fix:** Bucket leaders would have to publish their files by themselves, and readers would have to find those outside the table's commits. That is untried.
+- **Possible fix:** Bucket leaders would have to publish their files by themselves, and readers would have to find those outside the table's commits. That was not built, for these reasons.
+- **Analysis:** A node cannot tell a lost majority from a partition, behind which the controller still commits. The store need not have conditional writes, so a second committer could overwrite a marker, after which
+  replicas have deleted WAL that no commit holds. Files outside the commits avoid that, but Iceberg engines read one head, and only the controller knows the epoch that fences a leader that was declared lost. Either way needs a second consensus protocol, in the blob store.
 - **Test:** `OpenBugScenarioTest.historyIsPublishedWithoutControllerMajority` is expected to fail.

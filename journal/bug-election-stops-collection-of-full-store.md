@@ -1,12 +1,13 @@
 # An election stops the collection of a full blob store
 
-Status: open.
+Status: fixed.
 
 **Found** by a developer (a model), in the simulator, while fixing [a related bug](bug-full-store-blocks-collection.md).
 
 **Cause.** A new leader of the controller uploads each table's name and newest marker again (`TablePublisher.loadCommit`), and runs no maintenance until that succeeds.
 
-**Not attempted.** Those uploads also repair a missing object, and make one durable whose earlier upload failed halfway, so they cannot just be skipped.
-Collection would need its own evidence of a marked commit. Until then, free a few KiB of the store.
+**Fix.** If those uploads fail, collection continues from a marker that can be read and names the published head. It need not be durable, since the controller can write it again. WAL is still deleted only after an upload.
 
-**Test.** `FullStoreCollectionScenarioTest.fullStoreIsCollectedAfterElection` is an expected failure.
+**Test.** `FullStoreCollectionScenarioTest.fullStoreIsCollectedAfterElection` was an expected failure.
+
+**Cost.** One more read after each failed attempt.

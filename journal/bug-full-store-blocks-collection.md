@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** The [fix for incomplete listings](bug-incomplete-listing-hides-history.md) uploaded `fence` before any deletion.
 
 **Fix.** Only markers need that object. The task deletes all other garbage first, and leaves the markers to a later cycle if the upload still fails. Failing the task instead
-would keep the cycle at its fence, away from newer garbage. [An election](bug-election-stops-collection-of-full-store.md) still stops the collection of a full store.
+would keep the cycle at its fence, away from newer garbage. [An election](bug-election-stops-collection-of-full-store.md) also stopped the collection of a full store.
 
 **Test.** `FullStoreCollectionScenarioTest.fullStoreIsCollectedExceptForMarkers` fails without the fix. The reproduction passes.
 

@@ -28,17 +28,17 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Wrong results that release 0.2.0 stored | They need the repairs in the [changelog](../CHANGELOG.md) |
 | Keyed writes are unordered; a retry can get an unknown outcome, and such a write can apply later; a call can reach a table that took the name within 20 ms; expiry assumes an accurate monotonic clock | Break no promise of that build, whose guarantees state each condition. Those of 0.2.0 did not. No fix was tried. |
 | **Availability and lag** | |
-| Planning with too small a metadata cache | [Open](bug-small-cache-stalls-planning.md) |
+| Planning with too small a metadata cache | [Fixed](bug-small-cache-stalls-planning.md) |
 | A node crashes before its WAL has a new replica, and a second disk is lost | [Fixed](bug-new-table-blocks-recovery.md); `NewTableScenarioTest.bucketServesAfterAnotherDiskIsWiped` passes |
 | A host of a cancelled move delays a survivor without a log | [Fixed](bug-cancelled-move-blocks-new-log.md) |
 | No survivor has a log, and one is wiped | [Open](bug-wiped-survivor-blocks-new-log.md) |
 | A controller's survivor restarts just after a loss, and waits for a learner | [Fixed](bug-restarted-survivor-waits-for-learner.md) |
 | A graceful stop on a full disk does not end | Not reproduced in eight stops of that build, which each took 40 s |
 | Promise checks that never finished; a segmentation fault of the JVM | Not examined yet |
-| Elections discard bases in progress | [Open](bug-elections-discard-bases.md) |
+| Elections discard bases in progress | [Fixed](bug-elections-discard-bases.md) |
 | An index copy starts again during a blob outage | [Open](bug-index-copy-restarts-in-blob-outage.md) |
 | An index copy does not return to a failed peer, and history repairs no single range | Breaks no promise: the rebuild only takes longer |
-| A sole replica whose node cannot reach the blob store | [Open](bug-sole-replica-is-not-tiered.md) |
+| A sole replica whose node cannot reach the blob store | [Fixed](bug-sole-replica-is-not-tiered.md) |
 | History is not published without a controller majority | [Open](bug-controller-outage-stalls-history.md) |
 | Valid positions fail after a declared loss | [Open](bug-declared-loss-refuses-valid-position.md) |
 | A call that overlaps a restart of the controller is refused | [Fixed](bug-restart-refuses-administration-call.md) |
@@ -55,8 +55,8 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | The promise check accepts a refused `confirm-disk`, and a reader's failure after a declared loss | The first is [fixed](bug-new-table-blocks-recovery.md) for new tables, and the second [open](bug-declared-loss-refuses-valid-position.md). The check still accepts both. |
 | The audit's longer timeout; refusals that the checkers tolerate; the wait before the final scan by time; the memory budget's margin of 1%; tests that pass only with their own seed or size | Not examined yet |
 | **Contradictions between documents** | |
-| The lag bound has conditions | Open for [lack of CPU](bug-controller-elections-stall-history.md), [a sole replica](bug-sole-replica-is-not-tiered.md) and [the controller's majority](bug-controller-outage-stalls-history.md) |
-| `tiering.interval` can exceed the lag bound | Not examined yet |
+| The lag bound has conditions | Fixed for [lack of CPU](bug-controller-elections-stall-history.md) and [a sole replica](bug-sole-replica-is-not-tiered.md); open for [the controller's majority](bug-controller-outage-stalls-history.md) |
+| `tiering.interval` can exceed the lag bound | True, and unchanged: an interval above four minutes is an explicit request for a longer lag, and a maximum would keep existing configurations from starting. P4 now names the setting. |
 | "Never stale", and leases | [Fixed](bug-lease-with-stopped-clock.md) |
 | "Never lost", and its exceptions | Open for [restored disks](bug-restored-disks-lose-writes.md) and [declared losses](bug-declared-loss-drops-writes.md); [fixed](bug-foreign-restore-loses-history.md) for borrowed history |
 | "Once however often it is retried", and repetitions that do not renew a key | [Fixed](bug-refused-repetition-applies-twice.md) for refused ones; [open](bug-unreached-repetition-applies-twice.md) for undelivered ones |
@@ -89,5 +89,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | An index snapshot's copy of unflushed rows is outside the memory budget | [Fixed](bug-snapshot-copy-outside-budget.md) |
 | `createTable` answers `UNAVAILABLE` after it has created the table | [Fixed](bug-created-table-reported-unavailable.md) |
 | No failure handler in a stream of history | [Fixed](bug-cold-stream-hangs-after-error.md) |
-| No failure handler in the continuous audit | Not examined yet |
+| No failure handler in the continuous audit | It now logs a failure and continues. No input that causes one is known, so there is no test. |
+| The creation of a restored table releases its pins early | [Fixed](bug-creation-releases-pins-early.md) |
+| A restore that never ends blocks the expiry of dropped tables | [Fixed](bug-stalled-restore-blocks-expiry.md) |
 | No advice for a sole replica after its disk was replaced | [Fixed](bug-lost-sole-replica-has-no-advice.md) |
