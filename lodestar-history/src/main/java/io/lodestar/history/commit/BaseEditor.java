@@ -143,10 +143,11 @@ final class BaseEditor {
                     bases.isEmpty() ? BaseSummary.createEmpty(0) : summarizeBases(bases, 0));
               }
             }
-          } else if (Stream.of(page.manifest(), page.allBasesManifest())
-              .anyMatch(
-                  manifest ->
-                      manifest != null && repair.damagedNames().contains(manifest.name()))) {
+          } else if (repair.damagedNames().contains(page.name())
+              || Stream.of(page.manifest(), page.allBasesManifest())
+                  .anyMatch(
+                      manifest ->
+                          manifest != null && repair.damagedNames().contains(manifest.name()))) {
             edits.put(firstBucket, readBases(firstBucket));
           }
         });

@@ -72,6 +72,18 @@ final class GenerationAdvancer {
     return result;
   }
 
+  /**
+   * Like {@link #advanceGeneration}, but tolerates a store that refuses writes, as a full one does.
+   */
+  CompletableFuture<Empty> advanceIfWritable() {
+    return advanceGeneration()
+        .exceptionallyCompose(
+            failure ->
+                RpcException.from(failure).getError() == RpcError.INTERNAL
+                    ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
   /** Fails if most of the controller's replicas still have another store than this node. */
   CompletableFuture<Empty> checkNotOutvoted() {
     return isOutvoted ? advanceGeneration() : CompletableFuture.completedFuture(Empty.INSTANCE);

@@ -13,6 +13,7 @@ import io.lodestar.history.maintenance.SegmentRecovery;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.concurrent.Futures;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -44,6 +46,10 @@ final class MetadataRepairer {
   private final TableStore store;
   private final Multiset<Long> jobStamps;
   private final Backoff backoff;
+
+  /** A backup keeps the damaged copy of an object, so those uploaded again still need new names. */
+  private final Set<String> namesToReplace = new TreeSet<>();
+
   private long nextRepairNanos;
   private boolean hasReport;
   private boolean busy;
@@ -85,6 +91,9 @@ final class MetadataRepairer {
             (_, failure) -> {
               busy = false;
               hasReport |= failure != null;
+              if (failure == null) {
+                namesToReplace.clear();
+              }
               jobStamps.remove(head.sequence());
               long nowNanos = context.getLoop().getNanoTime();
               nextRepairNanos = nowNanos + DELAY_FACTOR * (nowNanos - startNanos);
@@ -92,21 +101,24 @@ final class MetadataRepairer {
             });
   }
 
-  /** Uploads what this node has in memory under its old name, and plans the repair of the rest. */
+  /** Uploads what this node has in memory under its old name, and plans a commit. */
   private HistoryUpdate.RepairMetadata planRepair(Commit commit) throws IOException {
     Head head = commit.head();
     if (DamagedObjects.readIfIntact(store, () -> store.readDocument(commit.headName(), Head.class))
         .isEmpty()) {
       LOG.warn("Repairing {}", store.getLocation(commit.headName()));
+      namesToReplace.add(commit.headName());
       store.writeDocument(commit.headName(), head);
     }
     if (DamagedObjects.readIfIntact(store, () -> store.readMarker(head.sequence())).isEmpty()) {
+      namesToReplace.add(ObjectNames.getMarkerName(head.sequence()));
       store.writeMarker(commit.createMarker());
     }
     Set<String> damagedNames = MetadataChecker.findDamage(store, head).keySet();
     if (!damagedNames.isEmpty()) {
       for (String name : damagedNames) {
         LOG.warn("Repairing {}", store.getLocation(name));
+        namesToReplace.add(name);
         store.rewriteFromCache(name);
       }
       damagedNames = MetadataChecker.findDamage(store, head).keySet();
@@ -123,12 +135,14 @@ final class MetadataRepairer {
           LOG.error(
               "Cannot repair {}, since the changes below its bases have expired; copy it from a backup",
               store.getLocation(name));
-          damagedNames.remove(name);
+          namesToReplace.remove(name);
         }
       }
     }
     return new HistoryUpdate.RepairMetadata(
-        damagedNames, new SegmentRecovery(store, head).planRepairs(damagedNames), basesByPage);
+        Set.copyOf(namesToReplace),
+        new SegmentRecovery(store, head).planRepairs(damagedNames),
+        basesByPage);
   }
 
   private CompletableFuture<Empty> commitRepair(Head head, HistoryUpdate.RepairMetadata plan) {

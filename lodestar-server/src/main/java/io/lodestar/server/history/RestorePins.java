@@ -132,15 +132,20 @@ final class RestorePins {
       }
     }
     ExternalPins ownPins = context.getExternalPins(uuid);
+    // Another cluster's pin advances no generation of this one, so a copy of the store can lack it.
     return context
-        .runBlocking(
-            () -> {
-              boolean isPinned = !ownPins.readPins().isEmpty();
-              if (!isPinned) {
-                deletions.forEach(Runnable::run);
-              }
-              return isPinned;
-            })
+        .getGenerations()
+        .advanceIfWritable()
+        .thenCompose(
+            _ ->
+                context.runBlocking(
+                    () -> {
+                      boolean isPinned = !ownPins.readPins().isEmpty();
+                      if (!isPinned) {
+                        deletions.forEach(Runnable::run);
+                      }
+                      return isPinned;
+                    }))
         .thenCompose(
             isPinned ->
                 isPinned

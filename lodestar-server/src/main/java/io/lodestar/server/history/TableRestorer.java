@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableRestorer {
   private static final int MAX_RESTORE_COUNT = 64;
+  private static final int MAX_GENERATION_ATTEMPT_COUNT = 10;
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
@@ -221,6 +223,7 @@ final class TableRestorer {
                 ? CompletableFuture.completedFuture(Empty.INSTANCE)
                 : tiering.awaitTiered(liveSource, endOffsets);
     return tiered
+        .thenCompose(_ -> excludeStoreCopies(MAX_GENERATION_ATTEMPT_COUNT))
         .thenCompose(
             _ ->
                 dispatcher
@@ -237,6 +240,30 @@ final class TableRestorer {
                 recordRestore(
                     request, request.skipsOldHistory() ? point.withoutOldHistory() : point))
         .thenCompose(this::runRestore);
+  }
+
+  /**
+   * A copy of the store from after this cluster's last commit can lack the source's newest ones.
+   */
+  private CompletableFuture<Empty> excludeStoreCopies(int attemptCount) {
+    return context
+        .claimStore()
+        .thenCompose(
+            _ ->
+                context
+                    .retryInTerm(context.getGenerations()::advanceGeneration)
+                    .exceptionallyCompose(
+                        failure -> {
+                          context.checkLeading();
+                          if (attemptCount == 1) {
+                            throw new RpcException(
+                                RpcError.FAILED_PRECONDITION,
+                                "cannot write to the blob store: "
+                                    + RpcException.from(failure).getMessage());
+                          }
+                          return Futures.sleep(context.getLoop(), TimeUnit.SECONDS.toNanos(1))
+                              .thenCompose(_ -> excludeStoreCopies(attemptCount - 1));
+                        }));
   }
 
   private CompletableFuture<UUID> recordRestore(RestoreTable request, RestorePoint point) {

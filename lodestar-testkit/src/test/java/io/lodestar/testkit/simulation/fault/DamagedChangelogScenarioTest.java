@@ -272,6 +272,22 @@ class DamagedChangelogScenarioTest {
     verifyRepair(location -> location.matches(".*(" + suffixPattern + ")"), clearsCaches, deletes);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".head", ".index", ".bases"})
+  void cachedMetadataIsRepairedUnderNewNames(String suffix) {
+    startScenario(Map.of("history.base-interval", "1s", "history.compaction-interval", "1h"));
+    waitUntilIdle();
+    scenario.runMillis(10_000);
+    scenario.cluster.getNodes().forEach(node -> scenario.await(startAudit(node)));
+    Set<String> locations =
+        Set.copyOf(Sets.filter(listReachableLocations(), location -> location.endsWith(suffix)));
+    damageObjects(locations, /* deletes= */ false);
+    startAudit(scenario.awaitLeader());
+    scenario.runMillis(10_000);
+
+    assertThat(listReachableLocations()).doesNotContainAnyElementsOf(locations);
+  }
+
   @Test
   void rangeIndexesAreRepairedWithoutHotLogs() {
     startScenario(Map.of("wal.retained-size", "0"));

@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Maps;
 import io.lodestar.client.Admin;
+import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.maintenance.PurgeTask;
+import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +138,38 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
     assertThat(awaitTarget(targetAdmin.listRestorableTablesAsync())).isEmpty();
     assertThatThrownBy(() -> awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1)))
         .hasMessageContaining("no history");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void restoreIgnoresCopyOfStoreThatLacksNewestCommits(int staleNodeId) {
+    startTarget(cluster.getBlobs());
+    awaitTarget(
+        targetAdmin.createTableAsync(
+            TableSpec.of("idle", Schema.parse("id INT", "id")).withBucketCount(1)));
+    target.getSimulation().runFor(Duration.ofSeconds(10));
+    backup.getObjects().putAll(cluster.getBlobs().getObjects());
+    target.getNode(staleNodeId).mountBlobs(backup);
+    writeRows(1);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    TableInfo copy = awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 0));
+    assertThat(Arrays.stream(newChecker(copy).getHead().tiered().offsets()).sum()).isEqualTo(90);
+  }
+
+  @Test
+  void purgeTaskKeepsFilesWhosePinTheLeaderHasMissed() {
+    TableInfo table = source.getInfo();
+    BlobChecker checker = newChecker(table);
+    new ExternalPins(checker.getReader().getStore().getTable(table.uuid()))
+        .writePin(new UUID(0, 1), null);
+
+    assertThatThrownBy(
+            () ->
+                new PurgeTask(table.name(), table.uuid(), /* keepsFiles= */ false)
+                    .run(checker.getReader(), 0))
+        .hasMessageContaining("pins");
+    assertThat(checker.listChanges(endOffsets)).isEqualTo(expectedChanges);
   }
 
   private void verifyRestoreFromBackup() {
