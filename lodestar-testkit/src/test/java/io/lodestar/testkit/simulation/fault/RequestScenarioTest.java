@@ -167,19 +167,23 @@ class RequestScenarioTest {
 
     for (int stock = 1; stock <= 6; stock++) {
       SimulatedNode target = stock % 2 == 1 ? slowNode : leader;
-      if (target.equals(slowNode)) {
-        // A node accepts no leadership for a while after it has detected that its disk is slow.
-        slowNode.getHost().resetIoLatency();
-        scenario.runMillis(15_000);
-        slowNode.getHost().setIoLatency(Duration.ofMillis(200));
-      }
-      scenario.await(scenario.client.write(Scenario.setStock(KEY, stock)));
-      scenario.getReplica(scenario.awaitLeader()).transferLeadership(target.getId());
       boolean hasTargetLed = false;
-      for (int step = 0; step < 100; step++) {
-        assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(stock);
-        hasTargetLed |= scenario.getReplica(target).getLeaderId() == target.getId();
-        scenario.runMillis(10);
+      // Another node can win an election while the target syncs its vote.
+      for (int attempt = 0; attempt < 5 && !hasTargetLed; attempt++) {
+        if (target.equals(slowNode)) {
+          // A node accepts no leadership for a while after it has detected that its disk is slow.
+          slowNode.getHost().resetIoLatency();
+          scenario.runMillis(15_000);
+          slowNode.getHost().setIoLatency(Duration.ofMillis(200));
+        }
+        scenario.await(scenario.client.write(Scenario.setStock(KEY, stock)));
+        scenario.getReplica(scenario.awaitLeader()).transferLeadership(target.getId());
+
+        for (int step = 0; step < 100; step++) {
+          assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(stock);
+          hasTargetLed |= scenario.getReplica(target).getLeaderId() == target.getId();
+          scenario.runMillis(10);
+        }
       }
       assertThat(hasTargetLed).as("%s has led at stock=%s", target, stock).isTrue();
     }
