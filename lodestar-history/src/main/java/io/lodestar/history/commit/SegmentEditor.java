@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -115,19 +114,6 @@ final class SegmentEditor {
               assignSequence(repair.files()),
               repair.computeEnd(),
               Attributes.of(repair.segments().getLast())));
-    }
-  }
-
-  void renameIndexes(Set<String> indexNames) {
-    for (Segment segment : List.copyOf(segments)) {
-      if (indexNames.contains(segment.index())) {
-        repairSegments(
-            new SegmentRepair(
-                List.of(segment),
-                store.readFrontier(segment),
-                store.readIndex(segment).getFiles(),
-                List.of()));
-      }
     }
   }
 

@@ -36,6 +36,20 @@ public record SegmentRecovery(TableStore store, Head head) {
     return repairs;
   }
 
+  /** Returns the repairs that only give the intact range indexes among {@code names} new names. */
+  public List<SegmentRepair> planRenames(Set<String> names) {
+    return head.segments().stream()
+        .filter(segment -> names.contains(segment.index()))
+        .map(
+            segment ->
+                new SegmentRepair(
+                    List.of(segment),
+                    store.readFrontier(segment),
+                    store.readIndex(segment).getFiles(),
+                    List.of()))
+        .toList();
+  }
+
   /** If a file is unknown, so are the boundaries between the segments, and they become one. */
   private List<SegmentRepair> planRun(int startIndex, int endIndex) throws IOException {
     List<Segment> segments = head.segments().subList(startIndex, endIndex);

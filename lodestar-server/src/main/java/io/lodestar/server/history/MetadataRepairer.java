@@ -1,11 +1,13 @@
 package io.lodestar.server.history;
 
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.commit.SegmentRepair;
 import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.maintenance.EarlierCommits;
 import io.lodestar.history.maintenance.MetadataChecker;
@@ -18,6 +20,7 @@ import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.concurrent.Futures;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,10 +142,10 @@ final class MetadataRepairer {
         }
       }
     }
-    return new HistoryUpdate.RepairMetadata(
-        Set.copyOf(namesToReplace),
-        new SegmentRecovery(store, head).planRepairs(damagedNames),
-        basesByPage);
+    var recovery = new SegmentRecovery(store, head);
+    List<SegmentRepair> segments = new ArrayList<>(recovery.planRepairs(damagedNames));
+    segments.addAll(recovery.planRenames(Sets.difference(namesToReplace, damagedNames)));
+    return new HistoryUpdate.RepairMetadata(Set.copyOf(namesToReplace), segments, basesByPage);
   }
 
   private CompletableFuture<Empty> commitRepair(Head head, HistoryUpdate.RepairMetadata plan) {
