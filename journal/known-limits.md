@@ -40,7 +40,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | An index copy does not return to a failed peer, and history repairs no single range | Breaks no promise: the rebuild only takes longer |
 | A sole replica whose node cannot reach the blob store | [Fixed](bug-sole-replica-is-not-tiered.md) |
 | History is not published without a controller majority | [Open](bug-controller-outage-stalls-history.md) |
-| Valid positions fail after a declared loss | [Open](bug-declared-loss-refuses-valid-position.md) |
+| Valid positions fail after a declared loss | [Fixed](bug-declared-loss-refuses-valid-position.md) |
 | A call that overlaps a restart of the controller is refused | [Fixed](bug-restart-refuses-administration-call.md) |
 | Outside engines fail on a moved blob store | [Fixed](bug-moved-store-breaks-engines.md) |
 | History lag on MinIO and lookup latency at the full load; the copy rates behind the one-hour repair | Not examined yet; they need many machines |
@@ -52,7 +52,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | The model-based test avoids known wrong answers | Restored for [Python's filters](bug-python-row-filter-wrong-rows.md) and [exports](bug-sql-casts-values.md). It still restricts Iceberg's Java reader, and injects no faults. |
 | Restrictions of the full-disk schedule | [Open](bug-full-disks-block-new-leader.md) |
 | Three failing seeds were not in CI | Fixed: [no leader](bug-survivor-without-replica-starts-no-log.md), [unknown key](bug-reused-key-block-numbers.md), [slow disk](bug-simulated-disk-stays-slow.md) |
-| The promise check accepts a refused `confirm-disk`, and a reader's failure after a declared loss | The first is [fixed](bug-new-table-blocks-recovery.md) for new tables, and the second [open](bug-declared-loss-refuses-valid-position.md). The check still accepts both. |
+| The promise check accepts a refused `confirm-disk`, and a reader's failure after a declared loss | The first is [fixed](bug-new-table-blocks-recovery.md) for new tables, and the second [fixed](bug-declared-loss-refuses-valid-position.md) for logs that are proven complete. The check still accepts both. |
 | The audit's longer timeout; refusals that the checkers tolerate; the wait before the final scan by time; the memory budget's margin of 1%; tests that pass only with their own seed or size | Not examined yet |
 | **Contradictions between documents** | |
 | The lag bound has conditions | Fixed for [lack of CPU](bug-controller-elections-stall-history.md) and [a sole replica](bug-sole-replica-is-not-tiered.md); open for [the controller's majority](bug-controller-outage-stalls-history.md) |

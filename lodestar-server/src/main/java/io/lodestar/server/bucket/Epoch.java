@@ -7,11 +7,21 @@ import io.lodestar.core.bytes.ByteWriter;
  * A range of a bucket's log that is known to have lost nothing. A new one starts when replicas are
  * declared lost, since the survivor may lack committed changes, and when a table is restored.
  *
- * @param historyEndOffset the end of history when the epoch started. Offsets from there on may name
- *     other changes than they did in earlier epochs, so a reader that was beyond it must fail.
+ * @param historyEndOffset the end of history when the epoch started
+ * @param commonEndOffset offsets from here on may name other changes than they did in the previous
+ *     epoch, so a reader that was beyond it must fail. It is the end of the log if that was proven
+ *     complete, and otherwise {@code historyEndOffset}.
  */
-public record Epoch(int number, long historyEndOffset) {
+public record Epoch(int number, long historyEndOffset, long commonEndOffset) {
   static final Epoch FIRST = new Epoch(0, 0);
+
+  public Epoch(int number, long historyEndOffset) {
+    this(number, historyEndOffset, historyEndOffset);
+  }
+
+  Epoch withCommonEndOffset(long offset) {
+    return new Epoch(number, historyEndOffset, offset);
+  }
 
   static Epoch read(ByteReader input) {
     return new Epoch(input.readVarInt(), input.readVarLong());

@@ -33,7 +33,13 @@ final class EpochStarter {
   }
 
   void start() {
-    context.historyFence().fenceHistory(changelog, number, this::compareWithHistory);
+    context
+        .historyFence()
+        .fenceHistory(
+            changelog,
+            number,
+            hasCompleteLog() ? position.endOffset() : 0,
+            this::compareWithHistory);
   }
 
   void cancel() {
@@ -64,12 +70,12 @@ final class EpochStarter {
 
   /** The first epoch of a restored table follows no loss. */
   private boolean mayLackEntries(boolean keepsLog) {
-    int raftEpoch = replica.getCommittedConfiguration().epoch();
-    boolean isComplete =
-        keepsLog
-            && number == changelog.getEpoch().number() + 1
-            && replica.hasCompleteLog(raftEpoch - 1);
-    return raftEpoch > 0 && !isComplete;
+    return replica.getCommittedConfiguration().epoch() > 0 && !(keepsLog && hasCompleteLog());
+  }
+
+  private boolean hasCompleteLog() {
+    return number == changelog.getEpoch().number() + 1
+        && replica.hasCompleteLog(replica.getCommittedConfiguration().epoch() - 1);
   }
 
   /** History of format version 1 has no checksum; its terms never share a timestamp. */

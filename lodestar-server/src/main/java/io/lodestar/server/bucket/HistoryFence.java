@@ -15,6 +15,10 @@ public interface HistoryFence {
    * Stops the acceptance of ranges from earlier epochs, waits until the accepted ones are
    * published, and gives their end. It retries until it succeeds. Called, and calls back, on the
    * shard's loop.
+   *
+   * @param completeEndOffset the end of the log if it has every change of the previous epoch; else
+   *     0
    */
-  void fenceHistory(Changelog changelog, int epoch, Consumer<HistoryEnd> callback);
+  void fenceHistory(
+      Changelog changelog, int epoch, long completeEndOffset, Consumer<HistoryEnd> callback);
 }

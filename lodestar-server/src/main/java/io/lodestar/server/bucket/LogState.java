@@ -135,6 +135,7 @@ final class LogState {
     output.writeBoolean(fenced);
     unreliableTimes.write(output);
     writers.write(output);
+    output.writeVarLong(epoch.commonEndOffset());
   }
 
   /**
@@ -174,6 +175,9 @@ final class LogState {
     state.fenced = version >= 3 && input.readBoolean();
     state.unreliableTimes = version >= 3 ? UnreliableTimes.read(input) : UnreliableTimes.NONE;
     state.writers = version >= 5 ? WriterTable.read(input) : new WriterTable();
+    if (version >= 5) {
+      state.epoch = state.epoch.withCommonEndOffset(input.readVarLong());
+    }
     return state;
   }
 
@@ -242,6 +246,8 @@ final class LogState {
       } else {
         if (record.readBoolean()) {
           sessions.recordLoss(epoch.number(), position, keepsLog, nowNanos);
+        } else if (entryVersion >= 5) {
+          epoch = epoch.withCommonEndOffset(position.endOffset());
         }
         unreliableTimes = unreliableTimes.addAll(UnreliableTimes.read(record));
       }

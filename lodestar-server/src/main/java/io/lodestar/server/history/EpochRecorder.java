@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EpochRecorder {
   /** By bucket. A bucket's leader repeats its request, so this need not be replicated. */
-  private final SortedMap<Integer, Integer> requestedEpochs = new TreeMap<>();
+  private final SortedMap<Integer, TieringRpcs.FenceBucket> requestedEpochs = new TreeMap<>();
 
   /** Refuses a new epoch while it could be mistaken for one that release 0.2.0 started. */
   static void checkMigrated(Head head) {
@@ -25,12 +25,13 @@ final class EpochRecorder {
     }
   }
 
-  /** Returns whether {@code epoch} may start. If not, the next update records it. */
-  boolean requestEpoch(Head head, int bucket, int epoch) {
-    if (isRecorded(head, bucket, epoch)) {
+  /** Returns whether the epoch of {@code request} may start. If not, the next update records it. */
+  boolean requestEpoch(Head head, TieringRpcs.FenceBucket request) {
+    if (isRecorded(head, request.bucket(), request.epoch())) {
       return true;
     }
-    requestedEpochs.merge(bucket, epoch, Math::max);
+    requestedEpochs.merge(
+        request.bucket(), request, (known, added) -> known.epoch() > added.epoch() ? known : added);
     return false;
   }
 
@@ -48,10 +49,14 @@ final class EpochRecorder {
     }
     requestedEpochs
         .entrySet()
-        .removeIf(entry -> isRecorded(head, entry.getKey(), entry.getValue()));
+        .removeIf(entry -> isRecorded(head, entry.getKey(), entry.getValue().epoch()));
     requestedEpochs.forEach(
-        (bucket, epoch) ->
-            starts.put(bucket, new EpochHistory.Start(epoch, head.tiered().offsets()[bucket])));
+        (bucket, request) ->
+            starts.put(
+                bucket,
+                new EpochHistory.Start(
+                    request.epoch(),
+                    Math.max(request.completeEndOffset(), head.tiered().offsets()[bucket]))));
     return starts.isEmpty() ? null : new HistoryUpdate.StartEpochs(starts);
   }
 

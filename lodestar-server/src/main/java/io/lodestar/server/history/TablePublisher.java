@@ -201,7 +201,7 @@ final class TablePublisher {
                 throw new RpcException(
                     RpcError.UNAVAILABLE, "bucket " + bucket + " has unpublished ranges");
               }
-              if (!epochs.requestEpoch(requireNonNull(marked).head(), bucket, request.epoch())) {
+              if (!epochs.requestEpoch(requireNonNull(marked).head(), request)) {
                 poll();
                 throw new RpcException(RpcError.UNAVAILABLE, request + " awaits its commit marker");
               }

@@ -34,7 +34,8 @@ public final class TieringRpcs {
    *
    * @param dropped whether the caller knows that the table was dropped
    */
-  public record FenceBucket(int tableId, int bucket, int epoch, boolean dropped) {}
+  public record FenceBucket(
+      int tableId, int bucket, int epoch, long completeEndOffset, boolean dropped) {}
 
   /** Asks how far {@code buckets} are tiered. */
   public record GetTieredOffsets(int tableId, UUID tableUuid, int[] buckets) {}

@@ -146,7 +146,7 @@ final class BucketFeed {
               reader.getBucket(),
               EventType.SERVING,
               requireNonNull(epoch).number(),
-              epoch.historyEndOffset()));
+              epoch.commonEndOffset()));
       if (reader.getNextOffset() > endOffset) {
         checkStartOffset(reader);
       }

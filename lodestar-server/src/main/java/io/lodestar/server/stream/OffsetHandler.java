@@ -155,6 +155,6 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         changelog.getTieredOffset(),
         offset,
         changelog.getEpoch().number(),
-        changelog.getEpoch().historyEndOffset());
+        changelog.getEpoch().commonEndOffset());
   }
 }

@@ -98,10 +98,15 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   }
 
   @Override
-  public void fenceHistory(Changelog changelog, int epoch, Consumer<HistoryEnd> callback) {
+  public void fenceHistory(
+      Changelog changelog, int epoch, long completeEndOffset, Consumer<HistoryEnd> callback) {
     var request =
         new TieringRpcs.FenceBucket(
-            changelog.getTable().id(), changelog.getBucket(), epoch, changelog.isDropped());
+            changelog.getTable().id(),
+            changelog.getBucket(),
+            epoch,
+            completeEndOffset,
+            changelog.isDropped());
     controller
         .callLeader(TieringRpcs.FENCE_BUCKET, request, FENCE_TIMEOUT_NANOS)
         .whenComplete(
@@ -113,7 +118,8 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
                       } else if (changelog.equals(changelogs.get(changelog.getGroupId()))) {
                         LOG.debug("{} is retried: {}", request, failure.getMessage());
                         loop.schedule(
-                            FENCE_RETRY_NANOS, () -> fenceHistory(changelog, epoch, callback));
+                            FENCE_RETRY_NANOS,
+                            () -> fenceHistory(changelog, epoch, completeEndOffset, callback));
                       }
                     }));
   }

@@ -76,9 +76,6 @@ class OpenBugScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "declared-loss-refuses-valid-position",
-      symptom = "may differ from those already read")
   void untieredPositionResumesAfterLossOfMinority() {
     cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
     TimedTable table = createTable(3);

@@ -33,21 +33,15 @@ class SavedPositionScenarioTest {
 
   @Test
   void positionIsValidUnlessALaterEpochStartsBelowIt() {
-    var cluster =
-        new SimulatedCluster(
-            new Simulation(3), 3, Map.of("repair.delay", "1s", "balance.enabled", "false"));
-    scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 3));
-    scenario.stopLoad();
-    scenario.workload.allowEpochChange();
-    bucket = GroupIds.getBucket(scenario.groupId);
+    startCluster();
 
     TablePosition tiered = writeChanges(3);
-    TablePosition lost = writeUntieredChangesAndStartEpoch();
+    TablePosition lost = writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ true);
     assertInvalid(lost);
     TablePosition laterTiered = writeChanges(10);
     assertInvalid(lost);
     assertReaches(tiered, laterTiered);
-    TablePosition laterLost = writeUntieredChangesAndStartEpoch();
+    TablePosition laterLost = writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ true);
     TablePosition end = writeChanges(10);
 
     assertThat(end.getEpochs().get(bucket)).isGreaterThan(laterTiered.getEpochs().get(bucket));
@@ -79,7 +73,7 @@ class SavedPositionScenarioTest {
     scenario.runMillis(10_000);
     SimulatedNode survivor = scenario.listFollowers().getLast();
     survivor.kill();
-    writeUntieredChangesAndStartEpoch();
+    writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ false);
     cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
     TablePosition lost = writeChanges(3);
 
@@ -97,6 +91,29 @@ class SavedPositionScenarioTest {
     assertInvalid(lost);
   }
 
+  @Test
+  void untieredPositionSurvivesEpochsThatLoseNothing() {
+    startCluster();
+
+    TablePosition first = writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ false);
+    TablePosition second = writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ false);
+    TablePosition end = writeChanges(10);
+
+    assertThat(end.getEpochs().get(bucket)).isGreaterThan(1);
+    assertReaches(first, end);
+    assertReaches(second, end);
+  }
+
+  private void startCluster() {
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(3), 3, Map.of("repair.delay", "1s", "balance.enabled", "false"));
+    scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 3));
+    scenario.stopLoad();
+    scenario.workload.allowEpochChange();
+    bucket = GroupIds.getBucket(scenario.groupId);
+  }
+
   /** Returns the end position after the writes. */
   private TablePosition writeChanges(int changeCount) {
     RecordingClient client = scenario.workload.addClient(SimulatedCluster.TIMEOUT);
@@ -108,12 +125,19 @@ class SavedPositionScenarioTest {
   }
 
   /** Returns the end position of the old epoch. */
-  private TablePosition writeUntieredChangesAndStartEpoch() {
+  private TablePosition writeUntieredChangesAndStartEpoch(boolean rebootsFollowers) {
     scenario.runMillis(8000);
     scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    List<SimulatedNode> followers =
+        scenario.listFollowers().stream()
+            .filter(node -> rebootsFollowers && node.isRunning())
+            .toList();
     TablePosition end = writeChanges(3);
     SimulatedNode leader = scenario.awaitLeader();
     leader.destroy();
+    // Rebooted survivors cannot prove that their logs are complete.
+    followers.forEach(node -> node.cutPower(/* keepsWitness= */ false));
+    followers.forEach(SimulatedNode::start);
     scenario.declareLost(leader);
     scenario.cluster.addNode();
     scenario.runMillis(15_000);
