@@ -39,6 +39,7 @@ class RecoveryIT {
   private static final String COPY =
       "INSERT INTO stock_copy (id, units) SELECT * FROM stock WHERE units >= 0";
 
+  private static final String UNION_BRANCH = "SELECT -id, 1 FROM timed_events";
   private static final String UNMAPPED_STATE = "Cannot map checkpoint/savepoint state";
 
   @TempDir private Path directory;
@@ -207,29 +208,60 @@ class RecoveryIT {
 
   @Test
   void resumesOwnSavepointAfterKeyFilteredSourcesHaveFinished() {
-    checkResumesWithFinishedSources("");
+    checkResumesWithFinishedSources("", "");
   }
 
   /** The option gives the first job the plan of one that has resumed from release 0.2.0. */
   @Test
-  @ExpectedFailure(bug = "flink-unpruned-savepoint-with-finished-source", symptom = UNMAPPED_STATE)
   void resumesUnprunedSavepointAfterKeyFilteredSourcesHaveFinished() {
-    checkResumesWithFinishedSources(", 'scan.key-pruning' = 'false'");
+    checkResumesWithFinishedSources(", 'scan.key-pruning' = 'false'", "");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "flink-unpruned-savepoint-with-finished-source", symptom = UNMAPPED_STATE)
+  void resumesUnprunedSavepointWithFinishedSourcesThatHaveDifferentOptions() {
+    checkResumesWithFinishedSources(
+        ", 'scan.key-pruning' = 'false'",
+        "JOIN thresholds /*+ OPTIONS('scan.bounded' = 'true', 'request-timeout' = '1min') */ t ON t.id = s.id");
   }
 
   /** The option gives the first job the plan of earlier releases. */
   @Test
-  @ExpectedFailure(bug = "flink-shared-watermark-scan-refuses-savepoint", symptom = UNMAPPED_STATE)
   void resumesSavepointOfSharedScanWithoutWatermarkPushdown() {
+    JobID job = resumeSharedScan(UNION_BRANCH);
+
+    String savepoint = flink.stopWithSavepoint(job, false);
+
+    flink.waitUntilRunning(
+        startSharedScan(UNION_BRANCH, "", Map.of("execution.state-recovery.path", savepoint)));
+  }
+
+  @Test
+  void planWithoutWatermarkPushdownIsRefusedIfFilterUsesWatermark() {
+    JobID job =
+        resumeSharedScan(UNION_BRANCH + " WHERE created_at > CURRENT_WATERMARK(created_at)");
+
+    assertThat(flink.waitForFailure(job)).contains("set 'scan.watermark-pushdown' = 'true'");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "flink-shared-watermark-scan-refuses-savepoint", symptom = UNMAPPED_STATE)
+  void resumesSavepointOfSharedScanWithEventTimeWindow() {
+    flink.waitUntilRunning(
+        resumeSharedScan(
+            UNION_BRANCH
+                + " UNION ALL SELECT -id, SUM(units) FROM timed_events GROUP BY id, TUMBLE(created_at, INTERVAL '1' HOUR)"));
+  }
+
+  private JobID resumeSharedScan(String branch) {
     cluster.createTable("events", COLUMNS + ", created_at TIMESTAMP", "id");
     String savepoint =
         flink.stopWithSavepoint(
-            startSharedScan(", 'scan.watermark-pushdown' = 'false'", Map.of()), false);
-
-    flink.waitUntilRunning(startSharedScan("", Map.of("execution.state-recovery.path", savepoint)));
+            startSharedScan(branch, ", 'scan.watermark-pushdown' = 'false'", Map.of()), false);
+    return startSharedScan(branch, "", Map.of("execution.state-recovery.path", savepoint));
   }
 
-  private JobID startSharedScan(String options, Map<String, String> settings) {
+  private JobID startSharedScan(String branch, String options, Map<String, String> settings) {
     var environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.executeSql(
         """
@@ -241,16 +273,18 @@ class RecoveryIT {
         environment,
         """
         INSERT INTO stock_copy SELECT id, units FROM timed_events WHERE units > 3
-        UNION ALL SELECT -id, 1 FROM timed_events ON CONFLICT DO DEDUPLICATE""");
+        UNION ALL %s ON CONFLICT DO DEDUPLICATE"""
+            .formatted(branch));
   }
 
-  private void checkResumesWithFinishedSources(String firstJobOptions) {
+  private void checkResumesWithFinishedSources(String firstJobOptions, String join) {
     String statement =
         """
-        INSERT INTO stock_copy SELECT s.id, s.units FROM stock s,
+        INSERT INTO stock_copy SELECT s.id, s.units FROM stock s %s,
           (SELECT units FROM thresholds /*+ OPTIONS('scan.bounded' = 'true') */ WHERE id = 1) l,
           (SELECT units FROM thresholds /*+ OPTIONS('scan.bounded' = 'true') */ WHERE id = 2) u
-        WHERE s.units >= l.units AND s.units <= u.units ON CONFLICT DO DEDUPLICATE""";
+        WHERE s.units >= l.units AND s.units <= u.units ON CONFLICT DO DEDUPLICATE"""
+            .formatted(join);
     createRows(5).forEach(cluster.createTable("thresholds", COLUMNS, "id")::upsertRow);
     createRows(5).forEach(stock::upsertRow);
     JobID job = startJob(statement.replace("'true'", "'true'" + firstJobOptions), CHECKPOINTS);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
@@ -34,6 +35,7 @@ import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.functions.AsyncScalarFunction;
+import org.apache.flink.table.functions.FunctionContext;
 import org.apache.flink.table.functions.ScalarFunction;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.types.RowKind;
@@ -58,8 +60,11 @@ class RetractionIT {
   /** Exceeds every fixed delay in the sink, and several checkpoint intervals. */
   private static final Duration UPDATE_DELAY = Duration.ofMillis(1500);
 
+  private static final AtomicInteger READ_ROW_COUNT = new AtomicInteger();
+
   private static TestCluster cluster;
   private static int testIndex;
+  private static volatile boolean delaysOnlyFirstSubtask;
   private static volatile CompletableFuture<Boolean> delayEnd;
   private static volatile CompletableFuture<Boolean> joinedDelayedSku;
   private static volatile CompletableFuture<Boolean> readLastSku;
@@ -91,11 +96,20 @@ class RetractionIT {
 
   /** A join condition that is always true, and delays each lookup of {@link #DELAYED_SKU}. */
   public static final class DelayLookup extends ScalarFunction {
+    private int subtaskIndex;
+
+    @Override
+    public void open(FunctionContext context) {
+      subtaskIndex = context.getTaskInfo().getIndexOfThisSubtask();
+    }
+
     public Boolean eval(Integer leftSku, String rightName) {
-      if (leftSku == DELAYED_SKU) {
+      if (leftSku == DELAYED_SKU && !delaysOnlyFirstSubtask) {
         joinedDelayedSku.complete(true);
         delayEnd.join();
         Uninterruptibles.sleepUninterruptibly(UPDATE_DELAY);
+      } else if (leftSku == DELAYED_SKU && subtaskIndex == 0) {
+        delayEnd.join();
       }
       return true;
     }
@@ -104,6 +118,7 @@ class RetractionIT {
   /** A filter that is always true, and reports {@link #LAST_SKU}. */
   public static final class RecordLastUpdate extends ScalarFunction {
     public Boolean eval(Integer sku) {
+      READ_ROW_COUNT.incrementAndGet();
       if (sku == LAST_SKU) {
         readLastSku.complete(true);
       }
@@ -130,6 +145,8 @@ class RetractionIT {
     delayEnd = new CompletableFuture<>();
     joinedDelayedSku = new CompletableFuture<>();
     readLastSku = new CompletableFuture<>();
+    READ_ROW_COUNT.set(0);
+    delaysOnlyFirstSubtask = false;
     sink = "sink" + ++testIndex;
     cluster.createTable(sink, "id INT, sku INT", "id");
     orders = cluster.createTable("orders" + testIndex, "id INT, sku INT", "id");
@@ -192,12 +209,9 @@ class RetractionIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "async-lookup-reorders-on-rescaling", symptom = "the rows after rescaling")
-  void rescalingDuringAsynchronousLookupKeepsOrderOfChanges() throws Exception {
+  void rescalingDuringAsynchronousLookupOfUpdatesIsRefused() throws Exception {
     Set<Row> expected = updateFirstOrderRepeatedly();
-    String query =
-        formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */")
-            .replace("*/) o", "*/ WHERE record_last_update(sku)) o");
+    String query = formatAsynchronousLookupJoin();
     JobID firstJob = startJob(query, Map.of("parallelism.default", "1"));
     readLastSku.get();
     String savepoint = flink.cancelWithSavepoint(firstJob);
@@ -205,15 +219,39 @@ class RetractionIT {
     JobID job =
         startJob(
             query, Map.of("parallelism.default", "2", "execution.state-recovery.path", savepoint));
-    // This returns early only if the last update overtakes the delayed one.
+    delayEnd.complete(true);
+
+    assertThat(flink.waitForFailure(job)).contains("resume with parallelism 1");
+    checkFinalRows(
+        startJob(
+            query, Map.of("parallelism.default", "1", "execution.state-recovery.path", savepoint)),
+        expected);
+  }
+
+  @Test
+  void rescalingDuringAsynchronousLookupOfInsertsKeepsAllRows() throws Exception {
+    JobID job = rescaleDuringLookupOfInserts();
+    delayEnd.complete(true);
+
+    checkFinalRows(job, cluster.scanRows(orders.getInfo().name()));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "async-lookup-reorders-on-rescaling", symptom = "the rows after rescaling")
+  void updateAfterRescalingDoesNotOvertakeInsertInFlight() throws Exception {
+    JobID job = rescaleDuringLookupOfInserts();
+    Set<Row> expected = createOrders(1);
+
+    expected.forEach(orders::upsertRow);
+    // This returns early only if an update overtakes the delayed insert of its key.
     boolean unused =
         Polling.pollUntil(
             Duration.ofMinutes(2),
-            () -> cluster.scanRows(sink).contains(Row.of("id", 0).withValue("sku", LAST_SKU)));
+            () -> !Sets.intersection(cluster.scanRows(sink), expected).isEmpty());
     delayEnd.complete(true);
     flink.stopWithSavepoint(job, true);
 
-    assertThat(cluster.scanRows(sink)).as("the rows after rescaling").isEqualTo(expected);
+    assertThat(cluster.scanRows(sink)).as("the rows after rescaling").containsAll(expected);
   }
 
   @Test
@@ -563,6 +601,42 @@ class RetractionIT {
         LEFT JOIN products %s FOR SYSTEM_TIME AS OF o.now p
         ON p.sku = o.sku AND delay_lookup(o.sku, p.name)"""
         .formatted(orders.getInfo().name(), productsHint);
+  }
+
+  /** Subtask 0 restores the first half of the lookups in flight, which has the delayed ones. */
+  private JobID rescaleDuringLookupOfInserts() throws Exception {
+    delaysOnlyFirstSubtask = true;
+    orders = cluster.createTable("inserted_orders" + testIndex, "id INT, sku INT", "id");
+    String query = formatAsynchronousLookupJoin();
+    JobID firstJob =
+        startJob(
+            query,
+            Map.of("parallelism.default", "1", "table.exec.async-lookup.buffer-capacity", "5000"));
+    createOrders(DELAYED_SKU).forEach(orders::upsertRow);
+    Polling.waitUntil(
+        "the delayed orders are read",
+        Duration.ofMinutes(2),
+        () -> READ_ROW_COUNT.get() >= ORDER_COUNT);
+    IntStream.range(100, 200).forEach(id -> orders.upsertRow(Row.of("id", id).withValue("sku", 1)));
+    Polling.waitUntil(
+        "all orders are read",
+        Duration.ofMinutes(2),
+        () -> READ_ROW_COUNT.get() >= ORDER_COUNT + 100);
+    String savepoint = flink.cancelWithSavepoint(firstJob);
+    return startJob(
+        query,
+        Map.of(
+            "parallelism.default",
+            "2",
+            "table.exec.async-lookup.buffer-capacity",
+            "5000",
+            "execution.state-recovery.path",
+            savepoint));
+  }
+
+  private String formatAsynchronousLookupJoin() {
+    return formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */")
+        .replace("*/) o", "*/ WHERE record_last_update(sku)) o");
   }
 
   private String takeSavepointDuringLookup(String query) throws Exception {

@@ -4,7 +4,9 @@ import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
 import static io.lodestar.flink.FlinkCluster.MANUAL_CHECKPOINTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -15,7 +17,6 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.protocol.WriterToken;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
@@ -257,9 +258,6 @@ class SinkRecoveryIT {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-fenced-job-replaces-its-successor",
-      symptom = "the successor has failed")
   void fencedJobWithoutCheckpointCannotFenceItsSuccessorAfterJobManagerFailover() throws Exception {
     flink.close();
     flink = new FlinkCluster(directory, Map.of(), MiniCluster.HaServices.WITH_LEADERSHIP_CONTROL);
@@ -271,14 +269,14 @@ class SinkRecoveryIT {
   @ValueSource(
       strings = {
         "SELECT id, IF(NOW() > TO_TIMESTAMP_LTZ(amount, 0), amount, 0) FROM bounded_orders",
-        "SELECT MOD(id, 100), MAX(amount) FROM bounded_orders GROUP BY MOD(id, 100)"
+        "SELECT MOD(id, 100), MAX(amount) FROM bounded_orders GROUP BY MOD(id, 100)",
+        "SELECT MOD(id, 100), MAX(amount + RAND_INTEGER(1)) FROM bounded_orders GROUP BY MOD(id, 100)"
       })
   void boundedJobRecoversBesideAnotherWriter(String query) throws Exception {
     checkBoundedJobRecovers(query);
   }
 
   @Test
-  @ExpectedFailure(bug = "flink-bounded-job-fails-after-failover", symptom = "cannot be reverted")
   void boundedLookupJoinRecoversBesideAnotherWriter() throws Exception {
     createRows(0, 20, 1).forEach(payments::upsertRow);
 
@@ -295,6 +293,18 @@ class SinkRecoveryIT {
       })
   void boundedJobWithRandomKeysIsRefusedBesideAnotherWriter(String query) throws Exception {
     JobID job = failOverBoundedJob(query);
+
+    assertThat(flink.waitForFailure(job)).contains("cannot be reverted");
+  }
+
+  @Test
+  void boundedJobWithLookedUpKeysIsRefusedBesideAnotherWriter() throws Exception {
+    IntStream.range(0, 20).forEach(id -> payments.upsertRow(createRow(id, id)));
+
+    JobID job =
+        failOverBoundedJob(
+            "SELECT p.amount, o.amount FROM bounded_orders o JOIN payments%d FOR SYSTEM_TIME AS OF o.now p ON p.id = o.id"
+                .formatted(testIndex));
 
     assertThat(flink.waitForFailure(job)).contains("cannot be reverted");
   }
@@ -330,24 +340,31 @@ class SinkRecoveryIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "undetected-older-savepoint", symptom = "the rows after the rollback")
-  void olderSavepointOfEvictedWriterRevertsLaterJoinResults() throws Exception {
+  void olderSavepointOfEvictedWriterIsRefused() throws Exception {
     String savepoint = takeSavepointAndWriteMore();
-    Table table = cluster.client.openTable(sink);
-    for (int writerId = 0; writerId < 256; writerId++) {
-      var token = new WriterToken(writerId, 1, 0, 0);
-      var unused =
-          BucketCommands.sendToAll(
-              table,
-              (output, bucket) ->
-                  WriterCommands.writeAcquire(output, bucket, token, WriterToken.NO_GENERATION));
+    evictWriters();
+
+    // The first refused job has added the writer again.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(flink.waitForFailure(startJoin("", createResumeSettings(savepoint, 2))))
+          .contains("evicted the record of those rows");
     }
+  }
+
+  @Test
+  void evictedWriterResumesSavepointThatFollowsItsLastChange() {
+    createRows(0, 10, 1).forEach(orders::upsertRow);
+    JobID job = startJoin("", CHECKPOINTS);
+    cluster.waitForRows(sink, createRows(0, 10, 1));
+    evictWriters();
+    createRows(10, 20, 1).forEach(orders::upsertRow);
+    cluster.waitForRows(sink, createRows(0, 20, 1));
+    String savepoint = flink.stopWithSavepoint(job, false);
+    evictWriters();
 
     flink.waitUntilRunning(startJoin("", createResumeSettings(savepoint, 2)));
 
-    assertThat(cluster.scanRows(sink))
-        .as("the rows after the rollback")
-        .isEqualTo(createRows(0, 10, 1));
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 20, 1));
   }
 
   @Test
@@ -364,6 +381,31 @@ class SinkRecoveryIT {
 
   @Test
   void rollbackKeepsRowsThatAnotherWriterAddsMeanwhile() {
+    Set<Row> addedRows = createRows(-20, 0, 1);
+
+    flink.waitUntilRunning(writeDuringRollback(addedRows));
+
+    assertThat(cluster.scanRows(sink)).isEqualTo(addedRows);
+  }
+
+  @Test
+  void rollbackKeepsRowsThatAnotherWriterUpdatesMeanwhile() {
+    Set<Row> updatedRows = createRows(49_900, 50_000, 7);
+
+    JobID job = writeDuringRollback(updatedRows);
+
+    // The job runs only if the rollback was faster than all of those writes.
+    AssertionError failure =
+        catchThrowableOfType(AssertionError.class, () -> flink.waitUntilRunning(job));
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("cannot be reverted");
+    }
+    assertThat(Sets.difference(updatedRows, cluster.scanRows(sink)))
+        .as("the lost updates")
+        .isEmpty();
+  }
+
+  private JobID writeDuringRollback(Set<Row> rows) {
     int rowCount = 50_000;
     String savepoint = flink.stopWithSavepoint(startJoin("", CHECKPOINTS), false);
     var settings = new HashMap<>(CHECKPOINTS);
@@ -375,17 +417,13 @@ class SinkRecoveryIT {
         "all rows are joined", timeout, () -> cluster.scanRows(sink).size() == rowCount);
     flink.stopWithSavepoint(job, false);
     Table table = cluster.client.openTable(sink);
-    Set<Row> addedRows = createRows(-20, 0, 1);
-
     try (ChangeStream changes =
         table.openStream(StreamOptions.DEFAULT.withStart(StreamStart.LATEST))) {
       job = startJoin("", createResumeSettings(savepoint, 1));
       Polling.waitUntil("the rollback has begun", timeout, () -> changes.poll(timeout).next());
-      upsertRows(table, addedRows);
+      upsertRows(table, rows);
     }
-
-    flink.waitUntilRunning(job);
-    assertThat(cluster.scanRows(sink)).isEqualTo(addedRows);
+    return job;
   }
 
   @Test
@@ -455,6 +493,18 @@ class SinkRecoveryIT {
     assertThatThrownBy(() -> flink.stopWithSavepoint(job, false))
         .isInstanceOf(CompletionException.class);
     assertThat(flink.waitForFailure(job)).contains("failed during stopping");
+  }
+
+  private void evictWriters() {
+    Table table = cluster.client.openTable(sink);
+    for (int writerId = 0; writerId < 256; writerId++) {
+      var token = new WriterToken(writerId, 1, 0, 0);
+      var unused =
+          BucketCommands.sendToAll(
+              table,
+              (output, bucket) ->
+                  WriterCommands.writeAcquire(output, bucket, token, WriterToken.NO_GENERATION));
+    }
   }
 
   private void checkRestartKeepsSuccessor(Consumer<JobID> restartJob) throws Exception {

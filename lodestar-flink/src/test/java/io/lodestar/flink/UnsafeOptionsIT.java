@@ -10,8 +10,11 @@ import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.table.api.TableEnvironment;
 import org.junit.jupiter.api.AfterAll;
@@ -20,14 +23,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Options that the connector accepts although the sink can then differ from the query's result. */
+/** Options and metadata columns with which a sink could differ from the query's result. */
 @Timeout(600)
 class UnsafeOptionsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String STALE_ROW = "the final rows.*not to contain";
   private static final String LOOKUP_JOIN =
       " FROM orders o JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.id = o.sku";
+  private static final String FROM_LATEST =
+      " FROM orders /*+ OPTIONS('scan.startup.mode' = 'latest') */";
+  private static final String COUNT_FROM_LATEST =
+      "SELECT sku, CAST(COUNT(*) AS INT)" + FROM_LATEST + " GROUP BY sku";
   private static final Row FIRST_ROW = createRow(1, 1);
 
   /** The last order. Each query maps it to a row with the same id. */
@@ -65,11 +74,11 @@ class UnsafeOptionsIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "reduced-buffering-keeps-rows", symptom = STALE_ROW)
   void sinkWithoutBufferingDeletesRowThatLosesItsMatch() {
-    JobID job =
-        startJob("/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, p.sku" + LOOKUP_JOIN);
+    String query = "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, p.sku" + LOOKUP_JOIN;
+    JobID job = startJob(query);
     waitForSinkRow(1);
+    job = resumeJob(query, flink.stopWithSavepoint(job, false));
 
     orders.upsertRow(createRow(1, 2));
 
@@ -94,46 +103,156 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
   }
 
-  @Test
-  @ExpectedFailure(bug = "metadata-filter-loses-retractions", symptom = STALE_ROW)
-  void filterOnOffsetDeletesRowThatLeavesTheTable() {
-    JobID job = startJob("SELECT id, sku FROM changes WHERE change_offset <> 1");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, sku FROM changes WHERE change_offset <> 1",
+        "SELECT id, sku FROM timed_changes WHERE changed_at < TO_TIMESTAMP_LTZ(9999999999, 0)",
+        "SELECT CAST(change_offset + 1 AS INT), MAX(sku) FROM changes GROUP BY CAST(change_offset + 1 AS INT)",
+        "SELECT sku, CAST(SUM(change_offset) AS INT) FROM changes GROUP BY sku",
+        "SELECT sku, MAX(id) FROM changes WHERE change_offset >= 0 GROUP BY sku",
+        "SELECT c.id, p.sku FROM products p JOIN changes c ON p.id = c.change_offset + 1",
+        "SELECT id, CAST(change_offset AS INT) FROM changes ORDER BY change_offset LIMIT 5"
+      })
+  void queryThatDependsOnMetadataFailsAtFirstRetraction(String query) {
+    JobID job = startJob(query + " ON CONFLICT DO DEDUPLICATE");
     waitForSinkRow(1);
 
     orders.deleteRow(Row.of("id", 1));
 
-    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
+    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
   }
 
-  @Test
-  @ExpectedFailure(
-      bug = "aggregate-retracts-unseen-rows",
-      symptom = "the final groups.*could not find")
-  void aggregateFromLatestKeepsGroupOfExistingRow() {
-    JobID job =
-        startJob(
-            "SELECT sku, CAST(COUNT(*) AS INT) FROM orders"
-                + " /*+ OPTIONS('scan.startup.mode' = 'latest') */ GROUP BY sku");
-    // The source resolves 'latest' asynchronously, so it can start after the first upserts.
-    Polling.waitUntil(
-        "the job has counted order 2",
-        TIMEOUT,
-        () -> {
-          orders.upsertRow(createRow(2, 1));
-          return sink.lookupRow(Row.of("id", 1)).isPresent();
-        });
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, CAST(change_offset AS INT) FROM changes WHERE sku <> 5",
+        "SELECT id, sku FROM changes WHERE change_offset >= 0 AND sku <> 5",
+        "SELECT id, sku FROM timed_changes WHERE changed_at > TIMESTAMP '2001-01-01 00:00:00'",
+        "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.id",
+        "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.sku",
+        "SELECT c.id, RAND_INTEGER(1000000 + p.sku) FROM products p JOIN changes c ON p.id = c.sku"
+      })
+  void queryThatSelectsMetadataOrHasLowerBoundDeletesRow(String query) {
+    JobID job = startJob(query + " ON CONFLICT DO DEDUPLICATE");
+    waitForSinkRow(1);
 
     orders.deleteRow(Row.of("id", 1));
 
+    assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsExactly(9);
+  }
+
+  @Test
+  void maximumOfOffsetByKeyAcceptsUpdatesButNoDelete() {
+    JobID job =
+        startJob(
+            "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes ON CONFLICT DO DEDUPLICATE");
+    waitForSinkRow(1);
+
+    orders.upsertRow(createRow(1, 2));
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 1)));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+  }
+
+  @Test
+  void aggregateFromLatestCountsOnlyRowsThatChangedSinceAlsoAfterRescaling() {
+    orders.upsertRow(createRow(3, 1));
+    JobID job = startJob(COUNT_FROM_LATEST);
+    orders.upsertRow(createRow(2, 1));
+    waitForSinkRow(1);
+    String savepoint = flink.stopWithSavepoint(job, false);
+
+    orders.deleteRow(Row.of("id", 1));
+    orders.upsertRow(createRow(3, 2));
+    orders.upsertRow(createRow(3, 3));
+    job = resumeJob(COUNT_FROM_LATEST, savepoint);
+
     assertThat(drainJob(job))
-        .extracting(row -> row.getValue("id"))
-        .as("the final groups")
-        .contains(1);
+        .containsExactlyInAnyOrder(createRow(1, 1), createRow(3, 1), createRow(9, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " LEFT JOIN products p ON p.id = o.id"})
+  void queryFromLatestThatCountsNothingDeletesOlderRow(String join) {
+    sink.upsertRow(FIRST_ROW);
+    JobID job =
+        startJob("SELECT o.id, o.sku" + FROM_LATEST + " o" + join + " ON CONFLICT DO DEDUPLICATE");
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsExactly(LAST_ROW);
+  }
+
+  @Test
+  void sourceFromLatestThatFeedsCopyAndAggregateFailsAtChangeOfOlderRow() {
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %s; INSERT INTO products SELECT id, sku %s; END"
+                .formatted(formatInsert(COUNT_FROM_LATEST), FROM_LATEST),
+            Map.of());
+    orders.upsertRow(LAST_ROW);
+    waitForSinkRow(9);
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(flink.waitForFailure(job)).contains("run them as separate jobs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" FROM orders", FROM_LATEST})
+  void rowsThatMoveBetweenStatementsOfOneSinkStay(String from) {
+    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
+    orders.deleteRow(Row.of("id", 1));
+    ids.forEach(id -> orders.upsertRow(createRow(id, id % 2 * 10)));
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+                .formatted(
+                    formatInsert("SELECT id, 9" + from + " WHERE sku >= 5"),
+                    formatInsert("SELECT id, 0" + from + " WHERE sku < 5")),
+            Map.of("parallelism.default", "1"));
+
+    ids.forEach(id -> orders.upsertRow(createRow(id, 10 - id % 2 * 10)));
+    orders.deleteRow(Row.of("id", ids.get(0)));
+
+    Set<Row> expected = new HashSet<>(Set.of(LAST_ROW));
+    ids.stream().skip(1).forEach(id -> expected.add(createRow(id, 9 - id % 2 * 9)));
+    assertThat(drainJob(job)).isEqualTo(expected);
+  }
+
+  @Test
+  void boundedQueryWritesOnlyItsFinalResult() {
+    Row existing = createRow(1, 7);
+    sink.upsertRow(existing);
+    orders.upsertRow(createRow(2, 1));
+    orders.upsertRow(LAST_ROW);
+
+    flink.waitUntilFinished(
+        startJob(
+            "SELECT sku, MAX(id) FROM orders /*+ OPTIONS('scan.bounded' = 'true') */ GROUP BY sku HAVING COUNT(*) = 1"));
+
+    assertThat(cluster.scanRows(sink.getInfo().name()))
+        .containsExactlyInAnyOrder(existing, LAST_ROW);
   }
 
   private JobID startJob(String query) {
-    TableEnvironment environment =
-        cluster.createEnvironment(flink.getSettings(Map.of("parallelism.default", "1")));
+    return submitStatement(formatInsert(query), Map.of("parallelism.default", "1"));
+  }
+
+  private JobID resumeJob(String query, String savepoint) {
+    return submitStatement(
+        formatInsert(query),
+        Map.of("parallelism.default", "2", "execution.state-recovery.path", savepoint));
+  }
+
+  private String formatInsert(String query) {
+    return "INSERT INTO " + sink.getInfo().name() + " " + query;
+  }
+
+  private JobID submitStatement(String statement, Map<String, String> settings) {
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
     String declaration = "CREATE TEMPORARY TABLE %s WITH ('table' = '%2$s') LIKE %2$s";
     String ordersName = orders.getInfo().name();
     environment.executeSql(declaration.formatted("orders (now AS PROCTIME())", ordersName));
@@ -141,8 +260,11 @@ class UnsafeOptionsIT {
         declaration.formatted(
             "changes (change_offset BIGINT METADATA FROM 'offset' VIRTUAL)", ordersName));
     environment.executeSql(declaration.formatted("products", products.getInfo().name()));
-    return FlinkCluster.submitJob(
-        environment, "INSERT INTO " + sink.getInfo().name() + " " + query);
+    environment.executeSql(
+        declaration.formatted(
+            "timed_changes (changed_at TIMESTAMP_LTZ(3) METADATA FROM 'timestamp' VIRTUAL, WATERMARK FOR changed_at AS changed_at)",
+            ordersName));
+    return FlinkCluster.submitJob(environment, statement);
   }
 
   /** Returns the sink's rows once the job has processed all orders and stopped. */

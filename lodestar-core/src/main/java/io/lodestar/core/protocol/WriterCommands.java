@@ -43,7 +43,8 @@ public final class WriterCommands {
   /**
    * Makes {@code token} current if the writer is unknown, or has the token's generation or {@code
    * expectedGeneration}. The result's offset is the writer's generation afterward. It is rejected
-   * if a higher attempt is current.
+   * if a higher attempt is current. It has no effect if another job has replaced the token's
+   * {@linkplain WriterToken#getJobHash job}.
    */
   public static void writeAcquire(
       ByteWriter output, int bucket, WriterToken token, long expectedGeneration) {
@@ -59,7 +60,8 @@ public final class WriterCommands {
   /**
    * Asks for the writer's changes that a checkpoint of {@code generation} does not contain. The
    * status is {@code NOT_FOUND} if there are none, and {@code CONDITION_FAILED} if another writer's
-   * changes are among or after them. Otherwise they are all changes from the result's offset on.
+   * changes are among or after them, or if the bucket may have evicted its record of them.
+   * Otherwise they are all changes from the result's offset on.
    *
    * @param endOffset the end of the writer's changes at that checkpoint
    */

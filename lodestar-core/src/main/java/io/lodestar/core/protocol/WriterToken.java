@@ -21,6 +21,9 @@ public record WriterToken(long writerId, long generation, int subtask, int attem
 
   public static final int MAX_SUBTASK_COUNT = 1 << 15;
 
+  /** The low bits of a generation, which distinguish the deployments of one job. */
+  public static final int DEPLOYMENT_BITS = 32;
+
   public WriterToken {
     checkArgument(
         generation > NO_GENERATION && generation <= MAX_GENERATION,
@@ -33,6 +36,11 @@ public record WriterToken(long writerId, long generation, int subtask, int attem
         subtask,
         MAX_SUBTASK_COUNT - 1);
     checkArgument(attempt >= 0, "attempt=%s is negative", attempt);
+  }
+
+  /** Returns the part of {@code generation} that all deployments of a job share. */
+  public static int getJobHash(long generation) {
+    return (int) (generation >>> DEPLOYMENT_BITS);
   }
 
   public static WriterToken read(ByteReader input) {

@@ -75,7 +75,12 @@ final class BufferTopology {
 
   /** {@code buffering} is the result of {@link #resolveBuffering}. */
   static DataStream<RowData> addBuffers(
-      DataStream<RowData> input, TableBinding binding, int[] writtenFields, Buffering buffering) {
+      DataStream<RowData> input,
+      TableBinding binding,
+      int[] writtenFields,
+      Buffering buffering,
+      boolean tracksUnionRows,
+      boolean holdsFinalResult) {
     if (buffering == Buffering.NONE) {
       return input;
     }
@@ -88,17 +93,23 @@ final class BufferTopology {
     DataStream<RowData> rows =
         addOperator(input, "Input", new StreamMap<RowData, RowData>(row -> row), binding);
     var keySelector = new PrimaryKeySelector(binding);
+    var writtenProjection = new FieldProjection(binding.rowType(), writtenFields);
+    UnionRows unionRows =
+        tracksUnionRows ? new UnionRows(writtenProjection, upstream.retractsUnseenRows()) : null;
     rows =
         addOperator(
             rows.keyBy(keySelector, Types.STRING),
             "RetractionBuffer",
-            new RetractionBuffer(
-                new FieldProjection(binding.rowType(), keySelector.getKeyFields()),
-                upstream.hasCompleteProgressMarkers(),
-                isCheckpointed,
-                upstream.keepsUpdatesBetweenBarriers()
-                    ? Duration.ZERO
-                    : binding.cluster().requestTimeout()),
+            holdsFinalResult
+                ? new FinalResultBuffer(writtenProjection, unionRows)
+                : new RetractionBuffer(
+                    new FieldProjection(binding.rowType(), keySelector.getKeyFields()),
+                    upstream.hasCompleteProgressMarkers(),
+                    isCheckpointed,
+                    upstream.keepsUpdatesBetweenBarriers()
+                        ? Duration.ZERO
+                        : binding.cluster().requestTimeout(),
+                    unionRows),
             binding);
     if (buffering == Buffering.RETRACTIONS) {
       return rows;
@@ -106,7 +117,7 @@ final class BufferTopology {
     return addOperator(
         DataStreamUtils.reinterpretAsKeyedStream(rows, keySelector, Types.STRING),
         "CheckpointBuffer",
-        new CheckpointBuffer(new FieldProjection(binding.rowType(), writtenFields)),
+        new CheckpointBuffer(writtenProjection),
         binding);
   }
 

@@ -25,6 +25,7 @@ final class FencedWrites implements WriteCallback {
   private final ByteWriter operation = new ByteWriter();
   private long sentCount;
   private long completedCount;
+  private volatile boolean hasUnmetCondition;
   private volatile @Nullable LodestarException firstFailure;
 
   FencedWrites(Table table, WriterToken token, WrittenOffsets offsets) {
@@ -48,9 +49,13 @@ final class FencedWrites implements WriteCallback {
     finishOperation();
   }
 
-  void addDelete(RowBuilder key, long checkpointId) {
-    OperationWriter.writeDelete(startOperation(checkpointId), key, List.of());
+  void addDelete(RowBuilder key, List<Condition> conditions, long checkpointId) {
+    OperationWriter.writeDelete(startOperation(checkpointId), key, conditions);
     finishOperation();
+  }
+
+  boolean hasUnmetCondition() {
+    return hasUnmetCondition;
   }
 
   void submit() {
@@ -93,6 +98,8 @@ final class FencedWrites implements WriteCallback {
   public void onResult(WriteStatus status, int bucket, long offset) {
     if (status == WriteStatus.APPLIED) {
       offsets.advanceOffset(bucket, offset + 1);
+    } else if (status == WriteStatus.CONDITION_FAILED) {
+      hasUnmetCondition = true;
     }
     countCompletion();
   }

@@ -2,6 +2,7 @@ package io.lodestar.flink.sink;
 
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.utils.ProjectedRowData;
@@ -40,6 +41,19 @@ final class FieldProjection implements Serializable {
   /** Returns a copy, because the operator that emitted {@code row} may reuse it. */
   RowData projectRow(RowData row) {
     return serializer.copy(ProjectedRowData.from(fields).replaceRow(row));
+  }
+
+  /** Returns in how many of the projection's fields two whole rows differ. */
+  int countDifferences(RowData first, RowData second) {
+    RowData firstFields = ProjectedRowData.from(fields).replaceRow(first);
+    RowData secondFields = ProjectedRowData.from(fields).replaceRow(second);
+    return (int)
+        Arrays.stream(getters)
+            .filter(
+                getter ->
+                    !Objects.deepEquals(
+                        getter.getFieldOrNull(firstFields), getter.getFieldOrNull(secondFields)))
+            .count();
   }
 
   /** Reverses {@link #projectRow}, with null in the other fields. */

@@ -29,18 +29,25 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
   private static final long serialVersionUID = 1L;
 
   private final FieldProjection projection;
+  private final String timerName;
   private final ValueStateDescriptor<RowData> rowDescriptor;
   private transient @Nullable InternalTimerService<Long> timers;
 
   KeyedBuffer(FieldProjection projection) {
+    this(projection, "");
+  }
+
+  /** {@code statePrefix} separates buffers that can have the same operator id. */
+  KeyedBuffer(FieldProjection projection, String statePrefix) {
+    timerName = statePrefix + "timers-v1";
     this.projection = projection;
-    rowDescriptor = new ValueStateDescriptor<>("rows-v1", projection.getSerializer());
+    rowDescriptor = new ValueStateDescriptor<>(statePrefix + "rows-v1", projection.getSerializer());
   }
 
   @Override
   public void open() throws Exception {
     super.open();
-    timers = getInternalTimerService("timers-v1", LongSerializer.INSTANCE, this);
+    timers = getInternalTimerService(timerName, LongSerializer.INSTANCE, this);
   }
 
   /** Replaces the current key's row of that time. */

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.flink.annotation.Internal;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsWriterState;
@@ -50,6 +51,9 @@ public final class LodestarSink
 
   /** Whether a replay of any of the sink's inputs may end with other keys, or never end. */
   private boolean needsRollbackOnFailover;
+
+  private boolean hasCompleteRetractions;
+  private boolean isKnownToRetract;
 
   /** Writes every field of the binding. They must include the primary key. */
   public LodestarSink(TableBinding binding) {
@@ -118,6 +122,20 @@ public final class LodestarSink
     return new LodestarSink(binding, writtenFields, deleteMode, buffering, rollsBack, true);
   }
 
+  /**
+   * Declares that the input retracts each row that it replaces or deletes, with all fields. The
+   * other {@code with} methods reset this.
+   *
+   * @param isKnownToRetract false if the input may have only inserts
+   */
+  @Internal
+  public LodestarSink withCompleteRetractions(boolean isKnownToRetract) {
+    LodestarSink copy = withBuffering(buffering);
+    copy.hasCompleteRetractions = true;
+    copy.isKnownToRetract = isKnownToRetract;
+    return copy;
+  }
+
   @Override
   public DataStream<RowData> addPreWriteTopology(DataStream<RowData> input) {
     Buffering resolved = BufferTopology.resolveBuffering(input, buffering, isInsertOnly);
@@ -132,8 +150,16 @@ public final class LodestarSink
         buffering != Buffering.AUTO
             || !new UpstreamGraph(input)
                 .endsWithDeterministicKeys(new PrimaryKeySelector(binding).getKeyFields());
+    StableColumnEqualiser.installInMaterializer(input.getTransformation(), binding);
     return BufferTopology.addBuffers(
-        BufferTopology.partitionIfRescaled(input, this, binding), binding, writtenFields, resolved);
+        BufferTopology.partitionIfRescaled(input, this, binding),
+        binding,
+        writtenFields,
+        resolved,
+        hasCompleteRetractions
+            && (isKnownToRetract || new UpstreamGraph(input).readsChangelog())
+            && UpstreamGraph.endsWithUnion(input.getTransformation()),
+        !isInsertOnly && new UpstreamGraph(input).endsAfterTransientRows());
   }
 
   @Override

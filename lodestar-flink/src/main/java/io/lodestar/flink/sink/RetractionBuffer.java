@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.flink.ProgressMarkers;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
@@ -36,6 +37,7 @@ final class RetractionBuffer extends KeyedBuffer {
 
   private final boolean trustsMarkers;
   private final long timeoutMillis;
+  private final @Nullable UnionRows unionRows;
   private long lastBarrierMillis;
   private long openMillis;
   private boolean receivesMarkers;
@@ -44,9 +46,16 @@ final class RetractionBuffer extends KeyedBuffer {
   /** The logical time of the key's held retraction. */
   private transient @Nullable ValueState<Long> arrivalMillis;
 
+  private transient @Nullable ValueState<List<RowData>> unionState;
+
   RetractionBuffer(
-      FieldProjection keyFields, boolean trustsMarkers, boolean isCheckpointed, Duration timeout) {
+      FieldProjection keyFields,
+      boolean trustsMarkers,
+      boolean isCheckpointed,
+      Duration timeout,
+      @Nullable UnionRows unionRows) {
     super(keyFields);
+    this.unionRows = unionRows;
     this.trustsMarkers = trustsMarkers;
     timeoutMillis = timeout.toMillis();
     lastBarrierMillis = isCheckpointed ? 0 : Long.MAX_VALUE;
@@ -57,6 +66,7 @@ final class RetractionBuffer extends KeyedBuffer {
     super.open();
     arrivalMillis =
         getPartitionedState(new ValueStateDescriptor<>("arrival-v1", LongSerializer.INSTANCE));
+    unionState = unionRows == null ? null : getPartitionedState(unionRows.createDescriptor());
     clock = ProgressMarkers.createClock();
     openMillis = getNowMillis();
     scheduleTimeoutCheck();
@@ -69,6 +79,9 @@ final class RetractionBuffer extends KeyedBuffer {
     if (heldMillis != null) {
       discardRow(heldMillis);
       arrival.clear();
+    }
+    if (unionRows != null) {
+      record = record.copy(unionRows.applyChange(requireNonNull(unionState), record.getValue()));
     }
     RowKind kind = record.getValue().getRowKind();
     if (kind == RowKind.INSERT || kind == RowKind.UPDATE_AFTER) {

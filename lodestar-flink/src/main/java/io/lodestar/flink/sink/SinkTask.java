@@ -1,5 +1,6 @@
 package io.lodestar.flink.sink;
 
+import static io.lodestar.core.protocol.WriterToken.DEPLOYMENT_BITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -17,8 +18,6 @@ import org.apache.flink.util.ExceptionUtils;
 
 /** One execution attempt of a sink's subtask, as Flink identifies it. */
 final class SinkTask {
-  /** A generation is a hash of the job's submission, followed by one of its execution graph. */
-  private static final int GRAPH_HASH_BITS = 32;
 
   private final StreamingRuntimeContext runtime;
   private final long submissionHash;
@@ -36,7 +35,8 @@ final class SinkTask {
     // Rescaling and a JobManager failover create a new graph.
     String attemptId = TaskEnvironments.getEnvironment(runtime).getExecutionId().toString();
     long graphHash = hashText(attemptId.substring(0, attemptId.indexOf('_')));
-    long bits = (submissionHash << GRAPH_HASH_BITS) | (graphHash >>> (Long.SIZE - GRAPH_HASH_BITS));
+    // A generation is a hash of the job's submission, followed by one of its execution graph.
+    long bits = (submissionHash << DEPLOYMENT_BITS) | (graphHash >>> (Long.SIZE - DEPLOYMENT_BITS));
     generation = Math.max(WriterToken.NO_GENERATION + 1, bits & WriterToken.MAX_GENERATION);
   }
 
@@ -67,7 +67,7 @@ final class SinkTask {
   }
 
   boolean isOfThisJob(long otherGeneration) {
-    return otherGeneration >>> GRAPH_HASH_BITS == generation >>> GRAPH_HASH_BITS;
+    return WriterToken.getJobHash(otherGeneration) == WriterToken.getJobHash(generation);
   }
 
   /** Returns the values that this sink's subtasks of this generation share under {@code scope}. */

@@ -14,6 +14,7 @@ import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.protocol.WriterCommands;
+import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.stream.ChangeCursor;
@@ -22,10 +23,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.TaskInfo;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +43,8 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
   private static final String STATE_COUNT_PREFIX = "stateCount";
   private static final String FINISHED_ATTEMPT = "finishedAttempt";
 
+  private static final String STARTED = "started";
+
   /**
    * Subtask 0 reverts the changes while the others wait. The sink's shuffle makes them restart
    * together, so none has a higher attempt number than subtask 0.
@@ -56,6 +58,7 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
       throws IOException, InterruptedException {
     TaskInfo info = task.getInfo();
     SharedMaxima shared = task.getSharedMaxima("checkpoint" + checkpointId);
+
     shared.publishValues(summarizeStates(restored));
     if (info.getIndexOfThisSubtask() > 0) {
       shared.waitUntil(
@@ -71,10 +74,16 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
     // A finished subtask leaves no offsets. The input had ended then, so the state has every
     // result.
     boolean hasAllOffsets = checkpointId == 0 || stateCount == state.getOrDefault(PARALLELISM, -1L);
-    boolean isOwnState = checkpointId == 0 || task.isOfThisJob(state.getOrDefault(GENERATION, 0L));
-    if (hasAllOffsets && (revertsOnFailover || !isOwnState)) {
+
+    // The job's first start has reverted the changes of other jobs.
+    boolean hasOnlyOwnChanges =
+        checkpointId == 0
+            || task.isOfThisJob(state.getOrDefault(GENERATION, 0L))
+            || task.getJobMaxima().publishValues(Map.of()).containsKey(STARTED);
+    if (hasAllOffsets && (revertsOnFailover || !hasOnlyOwnChanges)) {
       revertBuckets(checkpointId, state);
     }
+    task.getJobMaxima().publishValues(Map.of(STARTED, 1L));
     shared.publishValues(Map.of(FINISHED_ATTEMPT, (long) info.getAttemptNumber()));
   }
 
@@ -107,7 +116,9 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
                     checkpointId,
                     state.getOrDefault(OFFSET_PREFIX + bucket, 0L)));
     if (results.stream().anyMatch(result -> result.status() == WriteStatus.CONDITION_FAILED)) {
-      throw createRefusal("another writer has changed the table too", null);
+      throw createRefusal(
+          "another writer has changed the table too, or other sinks have evicted the record of those rows",
+          null);
     }
     try {
       for (int bucket = 0; bucket < results.size(); bucket++) {
@@ -118,30 +129,56 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
     } catch (LodestarException e) {
       throw e.getCode() == ErrorCode.UNAVAILABLE ? e : createRefusal(e.getMessage(), e);
     }
-    writes.flush();
   }
 
-  /** Restores the before-image of each key's first change. A repetition has the same result. */
-  private void revertBucket(int bucket, long startOffset, TablePosition end) throws IOException {
-    Set<ByteBuffer> revertedKeys = new HashSet<>();
-    try (ChangeStream stream =
-        table.openStream(
-            StreamOptions.DEFAULT
-                .withStart(new StreamStart.AtOffsets(Map.of(bucket, startOffset)))
-                .withEnd(new StreamEnd.AtOffsets(end)))) {
+  /**
+   * Restores the before-image of each key's first change, on the condition that the key has not
+   * changed since its last one. So it cannot overwrite another writer's change.
+   */
+  private void revertBucket(int bucket, long startOffset, TablePosition end)
+      throws IOException, InterruptedException {
+    StreamOptions range =
+        StreamOptions.DEFAULT
+            .withStart(new StreamStart.AtOffsets(Map.of(bucket, startOffset)))
+            .withEnd(new StreamEnd.AtOffsets(end));
+    Map<ByteBuffer, Condition> conditions = new HashMap<>();
+    readChanges(
+        range,
+        (change, row) ->
+            conditions.put(
+                ByteBuffer.wrap(row.toKey()),
+                change.getType() == ChangeType.DELETE
+                    ? Condition.ROW_ABSENT
+                    : new Condition.VersionEquals(change.getOffset())));
+    readChanges(
+        range,
+        (change, row) -> {
+          Condition isUnchanged = conditions.remove(ByteBuffer.wrap(row.toKey()));
+          if (isUnchanged == null) {
+            return;
+          }
+          if (change.getType() != ChangeType.INSERT) {
+            writes.addUpdate(row, List.of(isUnchanged), NO_CHECKPOINT);
+          } else if (!isUnchanged.equals(Condition.ROW_ABSENT)) {
+            writes.addDelete(row, List.of(isUnchanged), NO_CHECKPOINT);
+          }
+        });
+    writes.flush();
+    if (writes.hasUnmetCondition()) {
+      throw createRefusal("another writer has changed one of them during the rollback", null);
+    }
+  }
+
+  /** Passes each change with its before-image, or with the row of an insert. */
+  private void readChanges(StreamOptions range, BiConsumer<ChangeCursor, RowBuilder> consumer)
+      throws IOException {
+    try (ChangeStream stream = table.openStream(range)) {
       while (!stream.isFinished()) {
         writes.checkNoFailure();
         for (ChangeCursor change = stream.poll(POLL_TIMEOUT); change.next(); ) {
           boolean isInsert = change.getType() == ChangeType.INSERT;
-          RowBuilder row = copyRow(change, isInsert ? change.getAfter() : change.getBefore());
-          if (!revertedKeys.add(ByteBuffer.wrap(row.toKey()))) {
-            continue;
-          }
-          if (isInsert) {
-            writes.addDelete(row, NO_CHECKPOINT);
-          } else {
-            writes.addUpdate(row, List.of(), NO_CHECKPOINT);
-          }
+          consumer.accept(
+              change, copyRow(change, isInsert ? change.getAfter() : change.getBefore()));
         }
       }
     }

@@ -163,7 +163,7 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
       }
       writes.addUpdate(builder, List.of(Condition.ROW_EXISTS), checkpointId);
     } else {
-      writes.addDelete(builder, checkpointId);
+      writes.addDelete(builder, List.of(), checkpointId);
     }
   }
 

@@ -25,7 +25,7 @@ final class TokenAcquisition {
   static WriterToken acquireToken(Table table, SinkTask task, List<WriterProgress> restored)
       throws IOException, InterruptedException {
     WriterToken token = task.createToken(findWriterId(task, restored));
-    // Before the job's first checkpoint, only the JobManager has a record of an acquisition.
+    // A bucket refuses a replaced job too, but not after it has evicted the writer.
     boolean hasAcquiredBefore =
         task.getJobMaxima().publishValues(Map.of()).containsKey(ACQUIRED)
             || restored.stream().anyMatch(state -> task.isOfThisJob(state.generation()));
@@ -35,22 +35,33 @@ final class TokenAcquisition {
       if (hasAcquiredBefore
           && Arrays.stream(generations)
               .anyMatch(other -> other != WriterToken.NO_GENERATION && !task.isOfThisJob(other))) {
-        throw new InvalidJobStateException(
-            "another job has resumed from the state of this job, and has replaced it as the writer of table '%s'"
-                .formatted(table.getInfo().name()),
-            null);
+        throw createReplacedException(table);
       }
       List<BucketCommands.Result> results =
           BucketCommands.sendToAll(
               table,
               (output, bucket) ->
                   WriterCommands.writeAcquire(output, bucket, token, generations[bucket]));
-      Arrays.setAll(generations, bucket -> results.get(bucket).offset());
+      for (int bucket = 0; bucket < generations.length; bucket++) {
+        long current = results.get(bucket).offset();
+        // A bucket keeps the expected generation only against a replaced job.
+        if (current == generations[bucket] && current != token.generation()) {
+          throw createReplacedException(table);
+        }
+        generations[bucket] = current;
+      }
       if (Arrays.stream(generations).allMatch(current -> current == token.generation())) {
         task.getJobMaxima().publishValues(Map.of(ACQUIRED, 1L));
         return token;
       }
     }
+  }
+
+  private static InvalidJobStateException createReplacedException(Table table) {
+    return new InvalidJobStateException(
+        "another job has resumed from the state of this job, and has replaced it as the writer of table '%s'"
+            .formatted(table.getInfo().name()),
+        null);
   }
 
   /** A job inherits the id of the job whose state it resumes. An added subtask has no state. */

@@ -2,6 +2,7 @@ package io.lodestar.flink.sink;
 
 import io.lodestar.flink.AssignerPlaceholder;
 import io.lodestar.flink.source.LodestarSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -14,7 +15,10 @@ import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.table.types.logical.RowType;
 
 /** What the operators before a sink guarantee about the order and timing of their records. */
 final class UpstreamGraph {
@@ -56,6 +60,10 @@ final class UpstreamGraph {
   private static final Pattern BARRIER_ORDERED_DESCRIPTION =
       Pattern.compile(
           "^(\\[\\d+]:)?(Join|LookupJoin|(Local|Global|Incremental)?GroupAggregate|ChangelogNormalize|MiniBatchAssigner|Rank)\\(");
+
+  private static final Pattern RETRACTING_DESCRIPTION =
+      Pattern.compile(
+          "^(\\[\\d+]:)?(Join(?!\\(joinType=\\[Inner)|MultiJoin|\\w*Group(Table)?Aggregate|Rank|(Sort)?Limit|Deduplicate)\\(");
 
   private final DataStream<?> input;
   private final List<Transformation<?>> nodes;
@@ -136,27 +144,82 @@ final class UpstreamGraph {
     return hasNondeterministicCall(input.getTransformation());
   }
 
-  /** Returns whether the input ends, and no nondeterministic call affects its final set of keys. */
+  /**
+   * Returns whether the input ends, and no nondeterministic call affects a key. A replay then
+   * overwrites each row, unless a lookup has lost its match. That row is still the result of a
+   * lookup during the job.
+   */
   boolean endsWithDeterministicKeys(int[] keyFields) {
+    return hasOnlyBoundedSources()
+        && (!isNondeterministic()
+            || ReplayDifferences.analyzeOperator(input.getTransformation())
+                .filter(
+                    differences -> Arrays.stream(keyFields).noneMatch(differences::canColumnDiffer))
+                .isPresent());
+  }
+
+  /**
+   * Returns whether a retraction that equals no row of its key belongs to a row that the job never
+   * saw.
+   */
+  boolean retractsUnseenRows() {
     return nodes.stream()
-            .filter(node -> node.getInputs().isEmpty())
-            .allMatch(UpstreamGraph::isBounded)
-        && hasDeterministicKeys(input.getTransformation(), keyFields);
+            .anyMatch(
+                node ->
+                    node instanceof SourceTransformation<?, ?, ?> source
+                        && source.getSource() instanceof LodestarSource lodestar
+                        && !lodestar.startsWithSnapshot())
+        && !isNondeterministic()
+        && StableColumnEqualiser.findUnstableColumns(input.getTransformation()).indexes().isEmpty();
   }
 
-  /** Only the last projection has the sink's field indexes, so any earlier call counts. */
-  private static boolean hasDeterministicKeys(Transformation<?> node, int[] keyFields) {
-    if (FORWARDING_OPERATORS.contains(getOperatorName(node))) {
-      return node.getInputs().stream().allMatch(branch -> hasDeterministicKeys(branch, keyFields));
-    }
-    return node.getInputs().stream().noneMatch(UpstreamGraph::hasNondeterministicCall)
-        && (!hasDescription(node, NONDETERMINISTIC_CALL)
-            || !NONDETERMINISTIC_CALL
-                .matcher(CalcDescriptions.removeValueColumns(node.getDescription(), keyFields))
-                .find());
+  /** Returns whether the input ends, and an operator can retract rows that it has emitted. */
+  boolean endsAfterTransientRows() {
+    return hasOnlyBoundedSources()
+        && nodes.stream().anyMatch(node -> hasDescription(node, RETRACTING_DESCRIPTION));
   }
 
-  private static boolean hasNondeterministicCall(Transformation<?> lastNode) {
+  private boolean hasOnlyBoundedSources() {
+    return nodes.stream()
+        .filter(node -> node.getInputs().isEmpty())
+        .allMatch(UpstreamGraph::isBounded);
+  }
+
+  boolean readsChangelog() {
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                !isBounded(node)
+                    && node instanceof SourceTransformation<?, ?, ?> source
+                    && source.getSource() instanceof LodestarSource);
+  }
+
+  /** Returns whether the rows come from a union, with no materializer after it. */
+  static boolean endsWithUnion(Transformation<?> node) {
+    return node instanceof UnionTransformation
+        || (FORWARDING_OPERATORS.contains(getOperatorName(node))
+            && endsWithUnion(node.getInputs().get(0)));
+  }
+
+  /** Returns no names if the node's records are not the planner's rows. */
+  static List<String> getColumnNames(Transformation<?> node) {
+    return node.getOutputType() instanceof InternalTypeInfo<?> type
+            && type.toLogicalType() instanceof RowType rowType
+        ? rowType.getFieldNames()
+        : List.of();
+  }
+
+  /** The upsert materializer keeps one row for each key of its input. */
+  static boolean forwardsRows(Transformation<?> node) {
+    String name = getOperatorName(node);
+    return FORWARDING_OPERATORS.contains(name) || name.startsWith("SinkUpsertMaterializer");
+  }
+
+  static boolean hasNondeterministicCall(String expression) {
+    return NONDETERMINISTIC_CALL.matcher(expression).find();
+  }
+
+  static boolean hasNondeterministicCall(Transformation<?> lastNode) {
     return lastNode.getTransitivePredecessors().stream()
         .anyMatch(node -> hasDescription(node, NONDETERMINISTIC_CALL));
   }

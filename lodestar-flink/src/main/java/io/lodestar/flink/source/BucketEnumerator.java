@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
@@ -28,12 +30,17 @@ final class BucketEnumerator
   private final List<BucketSplit> unassignedSplits;
   private final Set<Integer> unacknowledgedSubtasks = new TreeSet<>();
   private final String keyDigest;
+  private final Supplier<Optional<RetractionRules>> jobAnalysis;
+  private @Nullable RetractionRules rules;
   private boolean planned;
 
+  /** {@code jobAnalysis} has no result for a bounded source. */
   BucketEnumerator(
       SplitEnumeratorContext<BucketSplit> context,
       Callable<List<BucketSplit>> planner,
-      EnumeratorState state) {
+      EnumeratorState state,
+      Supplier<Optional<RetractionRules>> jobAnalysis) {
+    this.jobAnalysis = jobAnalysis;
     this.context = context;
     this.planner = planner;
     planned = state.planned();
@@ -43,6 +50,7 @@ final class BucketEnumerator
 
   @Override
   public void start() {
+    rules = jobAnalysis.get().orElse(null);
     if (planned) {
       return;
     }
@@ -63,6 +71,9 @@ final class BucketEnumerator
   public void addReader(int subtask) {
     if (!planned) {
       return;
+    }
+    if (rules != null) {
+      context.sendEventToSourceReader(subtask, rules);
     }
     Predicate<BucketSplit> isOwned =
         split -> split.bucket() % context.currentParallelism() == subtask;

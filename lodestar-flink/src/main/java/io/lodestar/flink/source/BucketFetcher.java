@@ -13,6 +13,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.TableInfo;
@@ -181,6 +182,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
               rows.getBucket(),
               assignedEpochs[rows.getBucket()],
               rows.getVersion(),
+              ChangeReader.NO_OFFSET,
               rows.getTimestampMicros() / 1000,
               null,
               row));
@@ -235,6 +237,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
               bucket,
               epoch,
               offset,
+              change.getPreviousOffset(),
               micros / 1000,
               before == null ? null : appendMetadata(before, bucket, offset, micros),
               appendMetadata(row, bucket, offset, micros)));

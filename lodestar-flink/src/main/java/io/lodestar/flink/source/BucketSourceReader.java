@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.flink.ProgressMarkers;
 import io.lodestar.flink.source.FetchedBatch.Element;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.connector.source.ReaderOutput;
+import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.api.connector.source.SourceOutput;
 import org.apache.flink.api.connector.source.SourceReaderContext;
 import org.apache.flink.connector.base.source.reader.RecordEmitter;
@@ -16,6 +18,7 @@ import org.apache.flink.connector.base.source.reader.SingleThreadMultiplexSource
 import org.apache.flink.connector.base.source.reader.splitreader.SplitReader;
 import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
 
 /** Emits fetched rows on the task thread, and advances the positions that checkpoints store. */
@@ -38,9 +41,13 @@ final class BucketSourceReader
   static final class Emitter implements RecordEmitter<Element, RowData, SplitState> {
     private final @Nullable EventTimeWatermarks watermarks;
     private @Nullable ReaderOutput<RowData> mainOutput;
+    private final CompletableFuture<RetractionRules> rules = new CompletableFuture<>();
 
-    Emitter(@Nullable EventTimeWatermarks watermarks) {
+    Emitter(@Nullable EventTimeWatermarks watermarks, boolean followsChanges) {
       this.watermarks = watermarks;
+      if (!followsChanges) {
+        rules.complete(RetractionRules.NONE);
+      }
     }
 
     /**
@@ -49,10 +56,19 @@ final class BucketSourceReader
      */
     @Override
     public void emitRecord(Element element, SourceOutput<RowData> output, SplitState state) {
+      RowData row = element.row();
+      boolean isUnseen = element.previousOffset() < state.split.startOffset();
       if (element.before() != null) {
-        emitRow(element.before(), element.timestampMillis(), output);
+        if (rules.join().admitRetraction(RowKind.UPDATE_BEFORE, isUnseen)) {
+          emitRow(element.before(), element.timestampMillis(), output);
+        } else {
+          row.setRowKind(RowKind.INSERT);
+        }
       }
-      emitRow(element.row(), element.timestampMillis(), output);
+      if (row.getRowKind() != RowKind.DELETE
+          || rules.join().admitRetraction(RowKind.DELETE, isUnseen)) {
+        emitRow(row, element.timestampMillis(), output);
+      }
       state.epoch = element.epoch();
       state.position = element.offset() + 1;
     }
@@ -98,9 +114,23 @@ final class BucketSourceReader
     super.notifyNoMoreSplits();
   }
 
+  @Override
+  public void handleSourceEvents(SourceEvent event) {
+    emitter.rules.complete((RetractionRules) event);
+  }
+
+  /** Restored splits must not be read before the enumerator's rules have arrived. */
+  @Override
+  public CompletableFuture<Void> isAvailable() {
+    return emitter.rules.isDone() ? super.isAvailable() : CompletableFuture.allOf(emitter.rules);
+  }
+
   /** An idle reader is polled too, because its fetcher keeps delivering empty batches. */
   @Override
   public InputStatus pollNext(ReaderOutput<RowData> output) throws Exception {
+    if (!emitter.rules.isDone()) {
+      return InputStatus.NOTHING_AVAILABLE;
+    }
     emitter.mainOutput = output;
     InputStatus status = super.pollNext(output);
     if (emitsProgressMarkers

@@ -16,9 +16,10 @@ import org.apache.flink.api.connector.source.SourceSplit;
  * next change. So one number resumes either phase exactly.
  *
  * @param epoch the bucket's epoch in which both offsets were valid
+ * @param startOffset the least version that the source has emitted, or 0 after a snapshot
  */
 public record BucketSplit(
-    UUID tableUuid, int bucket, int epoch, long position, long snapshotEndOffset)
+    UUID tableUuid, int bucket, int epoch, long position, long snapshotEndOffset, long startOffset)
     implements SourceSplit, Serializable {
   @Override
   public String splitId() {
@@ -30,7 +31,8 @@ public record BucketSplit(
   }
 
   BucketSplit withPosition(int newEpoch, long newPosition) {
-    return new BucketSplit(tableUuid, bucket, newEpoch, newPosition, snapshotEndOffset);
+    return new BucketSplit(
+        tableUuid, bucket, newEpoch, newPosition, snapshotEndOffset, startOffset);
   }
 
   /** Returns where the streams of {@code splits}, all of one table, continue. */

@@ -8,8 +8,10 @@ import org.apache.flink.core.io.SimpleVersionedSerializer;
 
 /** The formats of the source's state in checkpoints and savepoints. */
 final class CheckpointSerializers {
-  private static final int SPLIT_VERSION = 2;
-  private static final int ENUMERATOR_VERSION = 3;
+  /** Skips 3, so that the splits in an enumerator's state have the enumerator's version. */
+  private static final int SPLIT_VERSION = 4;
+
+  private static final int ENUMERATOR_VERSION = 4;
 
   /** The first enumerator version of a connector with key pruning. */
   static final int KEY_DIGEST_VERSION = 3;
@@ -43,6 +45,7 @@ final class CheckpointSerializers {
     output.writeVarInt(split.epoch());
     output.writeVarLong(split.position());
     output.writeVarLong(split.snapshotEndOffset());
+    output.writeVarLong(split.startOffset());
   }
 
   /** Version 1 has no epoch. Epoch 0 makes its offsets fail if any epoch began below them. */
@@ -52,6 +55,7 @@ final class CheckpointSerializers {
         input.readVarInt(),
         version == 1 ? 0 : input.readVarInt(),
         input.readVarLong(),
-        input.readVarLong());
+        input.readVarLong(),
+        version < 4 ? 0 : input.readVarLong());
   }
 }

@@ -14,12 +14,14 @@ final class FetchedBatch implements RecordsWithSplitIds<FetchedBatch.Element> {
    * A snapshot row or a change.
    *
    * @param offset the row's version, or the change's offset
+   * @param previousOffset the version that an update or delete retracts
    * @param before the before-image of an update, which is emitted together with {@code row}
    */
   record Element(
       int bucket,
       int epoch,
       long offset,
+      long previousOffset,
       long timestampMillis,
       @Nullable RowData before,
       RowData row) {}

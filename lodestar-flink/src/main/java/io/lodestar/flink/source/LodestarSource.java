@@ -19,13 +19,16 @@ import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
 import io.lodestar.flink.TypeMapping;
+import io.lodestar.flink.plan.JobOperator;
 import java.io.Serial;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.apache.flink.annotation.Internal;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -52,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LodestarSource
     implements Source<RowData, BucketSplit, EnumeratorState>, ResultTypeQueryable<RowData> {
-  private static final long serialVersionUID = 5L;
+  private static final long serialVersionUID = 6L;
 
   private final TableBinding binding;
   private final StartupMode mode;
@@ -62,6 +65,7 @@ public final class LodestarSource
   private final KeyValues keys;
   private final @Nullable WatermarkStrategy<RowData> watermarks;
   private final ImmutableList<MetadataColumn> metadata;
+  private boolean refusesWatermarkConsumers;
 
   /**
    * Part of the job graph, for each restart before the first checkpoint. A newer start would skip
@@ -145,6 +149,29 @@ public final class LodestarSource
         binding, mode, time, followsChanges, emitsProgressMarkers, keys, columns, watermarks);
   }
 
+  /** Makes the job fail if it uses watermarks. The other {@code with} methods reset this. */
+  @Internal
+  public LodestarSource withoutWatermarkConsumers() {
+    LodestarSource copy = withMetadata(metadata);
+    copy.refusesWatermarkConsumers = true;
+    return copy;
+  }
+
+  /** Returns whether a retraction has another value in this field than the row that it retracts. */
+  @Internal
+  public boolean differsInRetraction(int field) {
+    int index = field - binding.rowType().getFieldCount();
+    return followsChanges
+        && index >= 0
+        && index < metadata.size()
+        && metadata.get(index) != MetadataColumn.BUCKET;
+  }
+
+  @Internal
+  public boolean startsWithSnapshot() {
+    return mode == StartupMode.SNAPSHOT;
+  }
+
   public boolean emitsProgressMarkers() {
     return emitsProgressMarkers;
   }
@@ -158,7 +185,8 @@ public final class LodestarSource
   public SourceReader<RowData, BucketSplit> createReader(SourceReaderContext context) {
     var emitter =
         new BucketSourceReader.Emitter(
-            watermarks == null ? null : new EventTimeWatermarks(watermarks, context.metricGroup()));
+            watermarks == null ? null : new EventTimeWatermarks(watermarks, context.metricGroup()),
+            followsChanges);
     Runnable roundListener = watermarks == null ? null : emitter::endRound;
     return new BucketSourceReader(
         () -> new BucketFetcher(binding, followsChanges, metadata, roundListener),
@@ -176,10 +204,14 @@ public final class LodestarSource
   @Override
   public SplitEnumerator<BucketSplit, EnumeratorState> restoreEnumerator(
       SplitEnumeratorContext<BucketSplit> context, EnumeratorState state) {
+
     String keyDigest = computeKeyDigest();
     if (!state.planned()) {
       return new BucketEnumerator(
-          context, this::planSplits, new EnumeratorState(false, List.of(), keyDigest));
+          context,
+          this::planSplits,
+          new EnumeratorState(false, List.of(), keyDigest),
+          () -> analyzeJob(context));
     }
     if (!state.keyDigest().isEmpty() && !state.keyDigest().equals(keyDigest)) {
       throw new InvalidJobStateException(
@@ -187,7 +219,7 @@ public final class LodestarSource
               .formatted(binding.tableName(), binding.table().bucketKey()),
           null);
     }
-    return new BucketEnumerator(context, this::planSplits, state);
+    return new BucketEnumerator(context, this::planSplits, state, () -> analyzeJob(context));
   }
 
   @Override
@@ -228,8 +260,27 @@ public final class LodestarSource
       return this;
     }
     LodestarSource copy = withMetadata(metadata);
+    copy.refusesWatermarkConsumers = refusesWatermarkConsumers;
     var unused = copy.planSplits();
     return copy;
+  }
+
+  /** Returns no rules for a bounded source, which retracts nothing. */
+  private Optional<RetractionRules> analyzeJob(SplitEnumeratorContext<BucketSplit> context) {
+    if (refusesWatermarkConsumers) {
+      JobOperator.findSource(context)
+          .ifPresent(source -> WatermarkConsumers.checkNoneFollows(source, binding.tableName()));
+    }
+    if (!followsChanges) {
+      return Optional.empty();
+    }
+    // A job can resume with another startup mode than the one that planned its splits.
+    return Optional.of(
+        JobOperator.findSource(context)
+            .map(
+                source ->
+                    RetractionRules.analyzeJob(source, binding.table(), this::differsInRetraction))
+            .orElse(RetractionRules.NONE));
   }
 
   /** Returns an empty string if there is no filter. */
@@ -257,7 +308,8 @@ public final class LodestarSource
                       offset.getKey(),
                       requireNonNull(epochs.get(offset.getKey())),
                       mode == StartupMode.SNAPSHOT ? 0 : offset.getValue(),
-                      mode == StartupMode.SNAPSHOT ? offset.getValue() : 0))
+                      mode == StartupMode.SNAPSHOT ? offset.getValue() : 0,
+                      mode == StartupMode.SNAPSHOT ? 0 : offset.getValue()))
           .toList();
     }
   }

@@ -21,7 +21,7 @@ public final class BlockingLookupFunction extends LookupFunction {
   }
 
   @Override
-  public void open(FunctionContext context) {
+  public void open(FunctionContext context) throws Exception {
     AsyncLookupState.checkNoneRestored(context, function.getTableName());
     function.open(context);
   }

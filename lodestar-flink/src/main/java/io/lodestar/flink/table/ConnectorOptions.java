@@ -36,7 +36,7 @@ public final class ConnectorOptions {
   static final ConfigOption<Boolean> KEY_PRUNING =
       ConfigOptions.key("scan.key-pruning").booleanType().noDefaultValue();
   static final ConfigOption<Boolean> WATERMARK_PUSHDOWN =
-      ConfigOptions.key("scan.watermark-pushdown").booleanType().defaultValue(true);
+      ConfigOptions.key("scan.watermark-pushdown").booleanType().noDefaultValue();
 
   /**
    * Overlaps the lookups of a subtask, for about 165,000 per second (2,000 in flight) instead of

@@ -7,9 +7,11 @@ import io.lodestar.flink.ClusterAddress;
 import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TypeMapping;
+import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.source.Savepoints;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.apache.flink.api.common.RuntimeExecutionMode;
@@ -17,6 +19,7 @@ import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
@@ -79,9 +82,11 @@ public final class LodestarTableFactory
                             .getOptional(ConnectorOptions.KEY_PRUNING)
                             .orElseGet(() -> !resumesWithoutKeyFilters(context)))
                 ::get);
-    return options.get(ConnectorOptions.WATERMARK_PUSHDOWN)
-        ? new WatermarkedTableSource(source)
-        : source;
+    Boolean pushesWatermarks = options.get(ConnectorOptions.WATERMARK_PUSHDOWN);
+    if (pushesWatermarks == null && resumesWithUnusedWatermarkAssigners(context)) {
+      return new WatermarkFreeTableSource(source);
+    }
+    return Boolean.FALSE.equals(pushesWatermarks) ? source : new WatermarkedTableSource(source);
   }
 
   /**
@@ -89,16 +94,34 @@ public final class LodestarTableFactory
    * ids, so a savepoint that was taken without it, as by release 0.2.0, would not resume.
    */
   private static boolean resumesWithoutKeyFilters(Context context) {
+    Collection<OperatorState> operators = readSavepoint(context);
+    return !operators.isEmpty()
+        && (Savepoints.lacksKeyFilters(operators)
+            || Savepoints.hasSingleFinishedSource(
+                operators, context.getObjectIdentifier().getObjectName()));
+  }
+
+  /**
+   * Watermark pushdown changes the operator ids around a shared scan or computed columns. A job
+   * keeps the plan of an earlier release unless that plan would drop rows as late.
+   */
+  private static boolean resumesWithUnusedWatermarkAssigners(Context context) {
+    return !context.getCatalogTable().getResolvedSchema().getWatermarkSpecs().isEmpty()
+        && Savepoints.hasOnlyUnusedWatermarkAssigners(readSavepoint(context));
+  }
+
+  /** Returns no operators if the job has no savepoint, or this process cannot read it. */
+  private static Collection<OperatorState> readSavepoint(Context context) {
     String path = context.getConfiguration().get(StateRecoveryOptions.SAVEPOINT_PATH);
     try {
-      return path != null && Savepoints.lacksKeyFilters(path, context.getClassLoader());
+      return path == null ? List.of() : Savepoints.readOperators(path, context.getClassLoader());
     } catch (IOException e) {
       LoggerFactory.getLogger(LodestarTableFactory.class)
           .warn(
-              "Cannot read savepoint {}; set 'scan.key-pruning' = 'false' if Flink refuses it",
+              "Cannot read savepoint {}; if Flink refuses it, see 'scan.key-pruning' and 'scan.watermark-pushdown'",
               path,
               e);
-      return false;
+      return List.of();
     }
   }
 
@@ -119,8 +142,21 @@ public final class LodestarTableFactory
         binding,
         context.getCatalogTable().getResolvedSchema().getColumnNames(),
         options.get(ConnectorOptions.DELETE_MODE),
-        options.get(ConnectorOptions.BUFFERING),
+        resolveBuffering(context, options.get(ConnectorOptions.BUFFERING)),
         options.get(ConnectorOptions.ROLLBACK));
+  }
+
+  /**
+   * With {@code NONE} the planner drops retractions that a join may need, so that level only keeps
+   * the plan of a savepoint. {@code RETRACTIONS} adds no operator to a query with only inserts.
+   */
+  private static Buffering resolveBuffering(Context context, Buffering requested) {
+    boolean needsRetractions =
+        requested == Buffering.NONE
+            && (context.getConfiguration().get(StateRecoveryOptions.SAVEPOINT_PATH) == null
+                || Savepoints.hasRetractionBuffer(
+                    readSavepoint(context), context.getObjectIdentifier().getObjectName()));
+    return needsRetractions ? Buffering.RETRACTIONS : requested;
   }
 
   private ReadableConfig validateOptions(Context context) {

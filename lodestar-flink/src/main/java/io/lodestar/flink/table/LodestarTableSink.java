@@ -99,7 +99,11 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
         sink.withRollback(rollsBack)
             .withBuffering(
                 isInsertOnly && buffering == Buffering.RETRACTIONS ? Buffering.NONE : buffering);
-    return SinkV2Provider.of(isInsertOnly ? sink.withInsertOnlyInput() : sink);
+
+    return SinkV2Provider.of(
+        isInsertOnly
+            ? sink.withInsertOnlyInput()
+            : sink.withCompleteRetractions(inputMode != null));
   }
 
   /** A declaration may omit a column on purpose, or because the column was added after it. */

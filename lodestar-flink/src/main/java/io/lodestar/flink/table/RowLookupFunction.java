@@ -46,7 +46,8 @@ public final class RowLookupFunction extends AsyncLookupFunction {
   }
 
   @Override
-  public void open(FunctionContext context) {
+  public void open(FunctionContext context) throws Exception {
+    AsyncLookupState.checkNoChangeRedistributed(context, getTableName());
     connection = binding.connect();
     keyCodec = new RowDataCodec(connection.table().getSchema(), keyType);
   }

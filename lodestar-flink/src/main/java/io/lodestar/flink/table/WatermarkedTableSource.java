@@ -50,6 +50,7 @@ final class WatermarkedTableSource extends LodestarTableSource
         ProviderContext context, StreamExecutionEnvironment environment) {
       var rows =
           environment.fromSource(source, WatermarkStrategy.noWatermarks(), context.getName());
+      rows.setDescription(context.getDescription());
       context.generateUid("source").ifPresent(rows::uid);
       var output = rows.transform("Watermarks", rows.getType(), new AssignerPlaceholder());
       context.generateUid("watermarks").ifPresent(output::uid);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,10 @@ class BucketEnumeratorTest {
         Reflection.newProxy(
             SplitEnumeratorContext.class,
             (proxy, method, arguments) -> method.getName().equals("currentParallelism") ? 1 : null);
-    List<BucketSplit> splits = List.of(new BucketSplit(UUID.randomUUID(), 0, 0, 0, 0));
-    var enumerator = new BucketEnumerator(context, List::of, new EnumeratorState(true, splits, ""));
+    List<BucketSplit> splits = List.of(new BucketSplit(UUID.randomUUID(), 0, 0, 0, 0, 0));
+    var enumerator =
+        new BucketEnumerator(
+            context, List::of, new EnumeratorState(true, splits, ""), Optional::empty);
     assertThat(enumerator.snapshotState(1).unassignedSplits()).isEqualTo(splits);
 
     enumerator.addReader(0);

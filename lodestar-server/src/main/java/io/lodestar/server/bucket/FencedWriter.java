@@ -6,9 +6,18 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.WriterToken;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** A bucket's state of one writer id: its current tokens, and the offsets of its last changes. */
 final class FencedWriter {
+  private static final int MAX_REPLACED_JOB_COUNT = 64;
+
+  /** The hashes of the jobs that another job has replaced, the oldest first. */
+  private final IntArrayList replacedJobs = new IntArrayList();
+
+  /** An evicted state of the same writer id may have recorded changes below this offset. */
+  private final long unrecordedEndOffset;
+
   /** The attempt by subtask. A released one is stored as its bitwise complement. */
   private Int2IntOpenHashMap attempts = new Int2IntOpenHashMap(1);
 
@@ -25,8 +34,17 @@ final class FencedWriter {
 
   private long maxCheckpointId = NO_CHECKPOINT;
 
+  FencedWriter(long unrecordedEndOffset) {
+    this.unrecordedEndOffset = unrecordedEndOffset;
+  }
+
   long getGeneration() {
     return generation;
+  }
+
+  /** Returns the end of its changes, or 0 if no checkpoint depends on them. */
+  long getCheckpointedEndOffset() {
+    return maxCheckpointId == NO_CHECKPOINT ? 0 : rangeEndOffset;
   }
 
   int getSubtaskCount() {
@@ -43,6 +61,20 @@ final class FencedWriter {
     int stored = attempts.getOrDefault(token.subtask(), 0);
     return token.generation() == generation
         && (stored < 0 ? token.attempt() <= ~stored : token.attempt() < stored);
+  }
+
+  boolean isJobReplaced(WriterToken token) {
+    return replacedJobs.contains(WriterToken.getJobHash(token.generation()));
+  }
+
+  /**
+   * Returns whether an eviction can hide changes that a checkpoint, taken at {@code endOffset},
+   * lacks. A job restarts from the newest of its own checkpoints, so only another job's can.
+   */
+  boolean mayHaveUnrecordedChanges(long checkpointGeneration, long endOffset) {
+    return unrecordedEndOffset > endOffset
+        && checkpointGeneration != WriterToken.NO_GENERATION
+        && WriterToken.getJobHash(checkpointGeneration) != WriterToken.getJobHash(generation);
   }
 
   /** Returns whether all tokens are released, and no checkpoint depends on this state. */
@@ -70,6 +102,14 @@ final class FencedWriter {
 
   void setToken(WriterToken token, boolean isReleased) {
     if (token.generation() != generation) {
+      int jobHash = WriterToken.getJobHash(generation);
+      if (generation != WriterToken.NO_GENERATION
+          && jobHash != WriterToken.getJobHash(token.generation())) {
+        if (replacedJobs.size() == MAX_REPLACED_JOB_COUNT) {
+          replacedJobs.removeInt(0);
+        }
+        replacedJobs.add(jobHash);
+      }
       generation = token.generation();
       attempts = new Int2IntOpenHashMap(1);
     }
@@ -91,6 +131,7 @@ final class FencedWriter {
   }
 
   void write(ByteWriter output) {
+    output.writeVarLong(unrecordedEndOffset);
     output.writeLong(generation);
     output.writeVarLong(rangeStartOffset);
     output.writeVarLong(rangeEndOffset);
@@ -102,10 +143,12 @@ final class FencedWriter {
       output.writeVarInt(subtask);
       output.writeInt(attempts.get(subtask));
     }
+    output.writeVarInt(replacedJobs.size());
+    replacedJobs.intStream().forEach(output::writeInt);
   }
 
   static FencedWriter read(ByteReader input) {
-    var writer = new FencedWriter();
+    var writer = new FencedWriter(input.readVarLong());
     writer.generation = input.readLong();
     writer.rangeStartOffset = input.readVarLong();
     writer.rangeEndOffset = input.readVarLong();
@@ -114,6 +157,9 @@ final class FencedWriter {
     writer.maxCheckpointId = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       writer.attempts.put(input.readVarInt(), input.readInt());
+    }
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      writer.replacedJobs.add(input.readInt());
     }
     return writer;
   }

@@ -104,7 +104,7 @@ final class WriterFence {
     FencedWriter writer = writers.get().find(token.writerId());
     if (writer != null
         && writer.getGeneration() != token.generation()
-        && writer.getGeneration() != expectedGeneration) {
+        && (writer.getGeneration() != expectedGeneration || writer.isJobReplaced(token))) {
       addResult(WriteStatus.APPLIED, writer.getGeneration());
     } else {
       checkArgument(writer == null || !writer.isSuperseded(token), REJECTION_MESSAGE);
@@ -121,7 +121,9 @@ final class WriterFence {
   private void findLaterChanges(
       FencedWriter writer, long generation, long checkpointId, long endOffset) {
     long startOffset = writer.findExclusiveStart(endOffset, entry.getEndOffset());
-    if (!writer.hasLaterChanges(generation, checkpointId, endOffset)) {
+    if (writer.mayHaveUnrecordedChanges(generation, endOffset)) {
+      addResult(WriteStatus.CONDITION_FAILED, 0);
+    } else if (!writer.hasLaterChanges(generation, checkpointId, endOffset)) {
       addResult(WriteStatus.NOT_FOUND, 0);
     } else if (startOffset < 0) {
       addResult(WriteStatus.CONDITION_FAILED, 0);

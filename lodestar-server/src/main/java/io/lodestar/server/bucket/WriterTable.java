@@ -23,6 +23,9 @@ final class WriterTable {
 
   private int tokenCount;
 
+  /** The end of the evicted writers' changes that a checkpoint could lack. */
+  private long evictedEndOffset;
+
   @Nullable FencedWriter find(long writerId) {
     return writers.get(writerId);
   }
@@ -55,6 +58,9 @@ final class WriterTable {
           output.writeLong(id);
           writer.write(output);
         });
+    if (!writers.isEmpty()) {
+      output.writeVarLong(evictedEndOffset);
+    }
   }
 
   static WriterTable read(ByteReader input) {
@@ -65,11 +71,12 @@ final class WriterTable {
       table.writers.put(id, writer);
       table.tokenCount += writer.getSubtaskCount();
     }
+    table.evictedEndOffset = table.writers.isEmpty() ? 0 : input.readVarLong();
     return table;
   }
 
   private FencedWriter touchWriter(long id) {
-    FencedWriter writer = writers.computeIfAbsent(id, _ -> new FencedWriter());
+    FencedWriter writer = writers.computeIfAbsent(id, _ -> new FencedWriter(evictedEndOffset));
     writers.putLast(id, writer);
     return writer;
   }
@@ -81,6 +88,7 @@ final class WriterTable {
             .findFirst()
             .orElseGet(() -> requireNonNull(writers.firstEntry()));
     tokenCount -= evicted.getValue().getSubtaskCount();
+    evictedEndOffset = Math.max(evictedEndOffset, evicted.getValue().getCheckpointedEndOffset());
     writers.remove(evicted.getKey());
   }
 }

@@ -74,6 +74,19 @@ class WriterFenceScenarioTest {
   }
 
   @Test
+  void replacedJobCannotAcquireAgainAfterPowerLoss() {
+    acquireToken(FIRST_ATTEMPT);
+    assertThat(acquireToken(NEXT_GENERATION, GENERATION)).isEqualTo(NEXT_GENERATION.generation());
+    cluster.getNodes().forEach(node -> node.cutPower(false));
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    var redeployed = new WriterToken(-1, GENERATION - 1, 0, 0);
+    assertThat(acquireToken(redeployed, NEXT_GENERATION.generation()))
+        .isEqualTo(NEXT_GENERATION.generation());
+    checkCurrent(NEXT_GENERATION);
+  }
+
+  @Test
   void tokensSurviveLogCutsPowerLossAndMove() {
     List.of(FIRST_ATTEMPT, SECOND_ATTEMPT).forEach(this::acquireToken);
     checkCurrent(SECOND_ATTEMPT);

@@ -1,0 +1,135 @@
+package io.lodestar.flink.plan;
+
+import static io.lodestar.flink.TaskEnvironments.readField;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.runtime.checkpoint.CheckpointCoordinator;
+import org.apache.flink.runtime.checkpoint.DefaultCheckpointPlanCalculator;
+import org.apache.flink.runtime.executiongraph.ExecutionJobVertex;
+import org.apache.flink.runtime.jobgraph.JobVertex;
+import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
+import org.apache.flink.runtime.source.coordinator.SourceCoordinatorContext;
+import org.apache.flink.streaming.api.graph.StreamConfig;
+import org.apache.flink.streaming.api.graph.StreamEdge;
+
+/** An operator in the JobManager's graph, from which a source learns what consumes its rows. */
+public final class JobOperator {
+  public record Output(JobOperator consumer, boolean isRightInput) {}
+
+  /** A vertex describes its chain as a tree, in pre-order. */
+  private static final Pattern DESCRIPTION_SEPARATOR = Pattern.compile("\n[ :]*[+:]- ");
+
+  private static final int RIGHT_INPUT_NUMBER = 2;
+
+  private final StreamConfig config;
+  private final ClassLoader classLoader;
+  private final OperatorDescription description;
+  private final List<Output> outputs = new ArrayList<>();
+
+  private JobOperator(StreamConfig config, ClassLoader classLoader, String description) {
+    this.config = config;
+    this.classLoader = classLoader;
+    this.description = OperatorDescription.parse(description);
+  }
+
+  /**
+   * The enumerator must have started. Returns an empty result in a batch job, and for a source that
+   * another one wraps.
+   */
+  public static Optional<JobOperator> findSource(SplitEnumeratorContext<?> enumeratorContext) {
+    if (!(enumeratorContext instanceof SourceCoordinatorContext)) {
+      return Optional.empty();
+    }
+    var context =
+        (OperatorCoordinator.Context)
+            readField(
+                SourceCoordinatorContext.class, "operatorCoordinatorContext", enumeratorContext);
+    if (context.getCheckpointCoordinator() == null) {
+      return Optional.empty();
+    }
+    return readOperators(
+            listVertices(context.getCheckpointCoordinator()), context.getUserCodeClassloader())
+        .values()
+        .stream()
+        .filter(operator -> operator.config.getOperatorID().equals(context.getOperatorId()))
+        .findFirst();
+  }
+
+  public String getName() {
+    return config.getOperatorName();
+  }
+
+  public OperatorDescription getDescription() {
+    return description;
+  }
+
+  /** Returns whether this is a sink's materializer that finds a retracted row by all columns. */
+  public boolean isMaterializerOfAllColumns() {
+    return description.kind().equals("SinkMaterializer")
+        && SinkMaterializers.findIfComparingAllColumns(config.getStreamOperatorFactory(classLoader))
+            .isPresent();
+  }
+
+  public List<Output> getOutputs() {
+    return outputs;
+  }
+
+  /** Flink has no API for them. Every streaming job has a coordinator, for its savepoints. */
+  private static List<JobVertex> listVertices(CheckpointCoordinator coordinator) {
+    Object calculator =
+        readField(CheckpointCoordinator.class, "checkpointPlanCalculator", coordinator);
+    return ((List<?>)
+            readField(
+                DefaultCheckpointPlanCalculator.class, "jobVerticesInTopologyOrder", calculator))
+        .stream().map(vertex -> ((ExecutionJobVertex) vertex).getJobVertex()).toList();
+  }
+
+  private static Map<Integer, JobOperator> readOperators(
+      List<JobVertex> vertices, ClassLoader classLoader) {
+    Map<Integer, JobOperator> operators = new HashMap<>();
+    List<StreamEdge> edges = new ArrayList<>();
+    for (JobVertex vertex : vertices) {
+      var head = new StreamConfig(vertex.getConfiguration());
+      Map<Integer, StreamConfig> chained = head.getTransitiveChainedTaskConfigs(classLoader);
+      List<StreamConfig> chain =
+          ImmutableList.copyOf(
+              Traverser.<StreamConfig>forTree(
+                      config ->
+                          config.getChainedOutputs(classLoader).stream()
+                              .map(edge -> requireNonNull(chained.get(edge.getTargetId())))
+                              .toList())
+                  .depthFirstPreOrder(head));
+      List<String> descriptions =
+          DESCRIPTION_SEPARATOR.splitAsStream(vertex.getOperatorPrettyName().strip()).toList();
+      edges.addAll(head.getInPhysicalEdges(classLoader));
+      for (int index = 0; index < chain.size(); index++) {
+        StreamConfig config = chain.get(index);
+        edges.addAll(config.getChainedOutputs(classLoader));
+        operators.put(
+            config.getVertexID(),
+            new JobOperator(
+                config,
+                classLoader,
+                descriptions.size() == chain.size() ? descriptions.get(index) : ""));
+      }
+    }
+    for (StreamEdge edge : edges) {
+      JobOperator producer = operators.get(edge.getSourceId());
+      JobOperator consumer = operators.get(edge.getTargetId());
+      // A source that is chained to an operator with several inputs is not in that operator's tree.
+      if (producer != null && consumer != null) {
+        producer.outputs.add(new Output(consumer, edge.getTypeNumber() == RIGHT_INPUT_NUMBER));
+      }
+    }
+    return operators;
+  }
+}

@@ -1,0 +1,2 @@
+/** The sink for upserts, partial updates and deletes. */
+package io.lodestar.flink.plan;
