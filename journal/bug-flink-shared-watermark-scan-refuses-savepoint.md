@@ -6,6 +6,10 @@ Status: open.
 
 **Cause,** inferred. Watermark pushdown changes the plan around a shared scan, and so the operator ids. `AssignerPlaceholder` does not compensate for that.
 
-**Fix.** None yet. `'scan.watermark-pushdown' = 'false'` resumes the savepoint. Pushdown stays the default, because without it [windows silently drop rows](bug-watermark-drops-other-buckets.md).
+**Fix.** A job without event-time operators is fixed. The operator names in its savepoint show Flink's assigner, and it is planned without pushdown. Its source fails at the start if an operator does use watermarks.
 
-**Tests.** `RecoveryIT.resumesSavepointOfSharedScanWithoutWatermarkPushdown` is the expected failure.
+A job with event-time operators can still be refused. Undoing the pushdown there is worse: [windows would silently drop rows](bug-watermark-drops-other-buckets.md).
+
+**Tests.** `RecoveryIT.resumesSavepointOfSharedScanWithoutWatermarkPushdown` fails without the fix. `resumesSavepointOfSharedScanWithEventTimeWindow` is the expected failure.
+
+**Cost.** An earlier release's job that calls `CURRENT_WATERMARK` needs `'scan.watermark-pushdown' = 'true'`.

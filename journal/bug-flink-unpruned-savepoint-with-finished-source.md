@@ -6,6 +6,8 @@ Status: open.
 
 **Cause.** A finished source leaves no state, so the savepoint does not show that the job was planned without pruning. The job is planned with it, and the savepoint is refused.
 
-**Fix.** None yet. It needs a flag in the state of the remaining operators. `'scan.key-pruning' = 'false'` restores the plan.
+**Fix.** The savepoint has the names of finished operators. If a table has one source, which has finished, its scans are planned without pruning.
 
-**Tests.** `RecoveryIT.resumesUnprunedSavepointAfterKeyFilteredSourcesHaveFinished` is the expected failure.
+The bug remains if the job also reads that table with other options, so that it has several sources with or without pruning. `'scan.key-pruning' = 'false'` restores the plan.
+
+**Tests.** `RecoveryIT.resumesUnprunedSavepointAfterKeyFilteredSourcesHaveFinished` fails without the fix. `...WithFinishedSourcesThatHaveDifferentOptions` is the expected failure.

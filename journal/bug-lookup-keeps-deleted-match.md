@@ -12,6 +12,8 @@ Status: open.
 |---|---|
 | Flink's materialized lookup | Correct with `TRY_RESOLVE` and `upsert-materialize` = `FORCE`. A connector could only set these for the whole session, where they change every plan and refuse other queries. Flink also omits it if no looked-up value column is used. |
 | Remembering deleted matches in the lookup function | It sees the key, but neither the input row nor its kind, so it would also match new rows. |
+| Storing each input row's matches, with the row obtained by reflection | The operator has no keyed state, so they would be on the heap without a bound, and rescaling would separate them from their rows. |
+| Retracting the last deleted version from the changelog | It would also retract rows that never matched, which corrupts aggregates, and it searches the changelog for each. |
 | A retraction padded with nulls | Wrong before a filter or an aggregate. |
 | Refusing the query | The lookup does not know whether its input has retractions, and the same join on a table without deletes is correct. |
 
