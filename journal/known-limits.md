@@ -87,6 +87,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Readers' column buffers | [Fixed](bug-column-buffers.md) |
 | Long responses to stalled HTTP clients | [Fixed](bug-http-multi-get-wide-rows-exhausts-heap.md) |
 | An index snapshot's copy of unflushed rows is outside the memory budget | [Fixed](bug-snapshot-copy-outside-budget.md) |
+| A named reader accepts a commit beyond its bucket's end | Not changed: a commit goes to the controller, which does not know the end offsets |
 | `createTable` answers `UNAVAILABLE` after it has created the table | [Fixed](bug-created-table-reported-unavailable.md) |
 | No failure handler in a stream of history | [Fixed](bug-cold-stream-hangs-after-error.md) |
 | No failure handler in the continuous audit | It now logs a failure and continues. No input that causes one is known, so there is no test. |

@@ -13,6 +13,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -232,6 +233,23 @@ class ExpiryScenarioTest {
         .hasStackTraceContaining("idempotency keys take");
 
     assertThat(await(table.writeAsync(INCREMENT)).isApplied()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restart-makes-new-keys-unknown",
+      symptom = "the outcome of this idempotency key is unknown")
+  void newKeyWhoseCallWaitsForRestartApplies() {
+    startCluster(1);
+    increment("expired");
+    runSeconds(64);
+    SimulatedNode node = cluster.getNode(1);
+    node.kill();
+    CompletableFuture<WriteResult> write = table.writeAsync(INCREMENT, "new");
+    runSeconds(10);
+    node.start();
+
+    assertThat(await(write).isApplied()).isTrue();
   }
 
   private void writeBurstsAndKillClients() {
