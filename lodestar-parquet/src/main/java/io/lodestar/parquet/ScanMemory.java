@@ -30,6 +30,11 @@ public record ScanMemory(long byteCount) {
     return new ScanMemory(Math.max(MIN.byteCount, Math.min(MAX.byteCount, byteCount)));
   }
 
+  /** Returns what is free while the reader has no file open, for the changes after its plan. */
+  public long getHotLogBytes() {
+    return getFetchBytes() + OVERHEAD_BYTES;
+  }
+
   long getFetchBytes() {
     return byteCount / 8 * 3;
   }

@@ -69,7 +69,7 @@ public final class ScanReader implements AutoCloseable {
             this.table.getClient().getFileOpener(),
             new RowSelection(schema, selected, split.filter()),
             split.ranges(),
-            new ClusterScanSource(this.table, split.getEndOffsets()),
+            new ClusterScanSource(this.table, split.getEndOffsets(), memory),
             memory);
   }
 

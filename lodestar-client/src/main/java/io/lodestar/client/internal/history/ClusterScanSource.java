@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.stream.PositionVerifier;
+import io.lodestar.client.internal.stream.ReadAhead;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
@@ -14,6 +15,7 @@ import io.lodestar.parquet.BucketHistory;
 import io.lodestar.parquet.ChangeSource;
 import io.lodestar.parquet.LostBaseException;
 import io.lodestar.parquet.PlanSlices;
+import io.lodestar.parquet.ScanMemory;
 import io.lodestar.parquet.ScanSource;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,13 +33,15 @@ public final class ClusterScanSource implements ScanSource {
   private final TableContext table;
   private final ClientContext client;
   private final TablePosition endOffsets;
+  private final ReadAhead readAhead;
   private final RetryBackoff backoff;
   private final BaseFallback fallback = new BaseFallback();
 
   /** The verified epochs of the last plan's buckets, where {@link #endOffsets} has one. */
   private Map<Integer, Integer> epochs = Map.of();
 
-  public ClusterScanSource(TableContext table, TablePosition endOffsets) {
+  public ClusterScanSource(TableContext table, TablePosition endOffsets, ScanMemory memory) {
+    readAhead = ReadAhead.forScan(memory);
     this.table = table;
     this.endOffsets = endOffsets;
     client = table.getClient();
@@ -79,7 +83,7 @@ public final class ClusterScanSource implements ScanSource {
 
   @Override
   public ChangeSource openHotLog(List<OffsetRange> ranges, @Nullable BitSet columns) {
-    return new StreamChangeSource(table, ranges, epochs, columns);
+    return new StreamChangeSource(table, ranges, epochs, columns, readAhead);
   }
 
   @Override

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * has expired or a file was replaced. All methods run on the client's event loop.
  */
 public final class ColdChangeReader {
-  private static final int MAX_WORKER_COUNT = 4;
-
   private final BlockPool pool = new BlockPool();
   private final List<ColdReadWorker> workers = new ArrayList<>();
   private @Nullable CompletableFuture<List<DecodedBlock>> pendingRead;
@@ -42,11 +40,12 @@ public final class ColdChangeReader {
       TableContext table,
       @Nullable BitSet columns,
       List<OffsetRange> ranges,
+      int maxWorkerCount,
       Consumer<HistoryPlan> planVerifier) {
     // Neighboring buckets are neighbors in the files, so they go to the same worker.
     List<OffsetRange> sorted =
         ranges.stream().sorted(Comparator.comparingInt(OffsetRange::bucket)).toList();
-    int workerCount = table.getColdReadGate() == null ? MAX_WORKER_COUNT : 1;
+    int workerCount = table.getColdReadGate() == null ? maxWorkerCount : 1;
     List<List<OffsetRange>> parts =
         Lists.partition(sorted, Math.max(1, (sorted.size() + workerCount - 1) / workerCount));
     for (List<OffsetRange> part : parts) {

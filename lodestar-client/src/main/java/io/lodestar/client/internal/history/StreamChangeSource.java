@@ -2,6 +2,7 @@ package io.lodestar.client.internal.history;
 
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.ReadAhead;
 import io.lodestar.client.internal.stream.SessionStream;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
@@ -38,7 +39,8 @@ final class StreamChangeSource implements ChangeSource {
       TableContext table,
       List<OffsetRange> ranges,
       Map<Integer, Integer> epochs,
-      @Nullable BitSet columns) {
+      @Nullable BitSet columns,
+      ReadAhead readAhead) {
     Schema schema = table.getInfo().schema();
     Function<Function<OffsetRange, Long>, TablePosition> toPosition =
         getOffset ->
@@ -59,7 +61,8 @@ final class StreamChangeSource implements ChangeSource {
                         .mapToObj(column -> schema.getColumn(column).name())
                         .toList());
     stream =
-        SessionStream.awaitOpening(table.getClient(), () -> SessionStream.open(table, options));
+        SessionStream.awaitOpening(
+            table.getClient(), () -> SessionStream.open(table, options, readAhead));
     remainingCount = ranges.stream().mapToLong(OffsetRange::countChanges).sum();
   }
 

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Hands deliveries from the event loop to the reader's thread, and tells the loop when to pause.
  */
 final class DeliveryQueue {
-  static final int CAPACITY_BYTES = 16 << 20;
-
+  private final int capacityBytes;
   private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
   private final Runnable spaceListener;
   private volatile Runnable readinessListener = () -> {};
@@ -20,7 +19,8 @@ final class DeliveryQueue {
   private boolean ended;
 
   /** {@code spaceListener} runs on the reader's thread when the queue stops being full. */
-  DeliveryQueue(Runnable spaceListener) {
+  DeliveryQueue(int capacityBytes, Runnable spaceListener) {
+    this.capacityBytes = capacityBytes;
     this.spaceListener = spaceListener;
   }
 
@@ -28,8 +28,12 @@ final class DeliveryQueue {
     readinessListener = listener;
   }
 
+  int getCapacityBytes() {
+    return capacityBytes;
+  }
+
   boolean isFull() {
-    return byteCount >= CAPACITY_BYTES;
+    return byteCount >= capacityBytes;
   }
 
   void add(Delivery delivery) {

@@ -24,6 +24,7 @@ final class HistorySource {
   private final TableContext table;
   private final EventLoop loop;
   private final @Nullable BitSet columns;
+  private final int maxWorkerCount;
   private final DeliveryQueue queue;
   private final StreamSession session;
   private @Nullable ColdChangeReader reader;
@@ -31,7 +32,13 @@ final class HistorySource {
   private boolean reading;
   private boolean closed;
 
-  HistorySource(TableContext table, StreamPlan plan, DeliveryQueue queue, StreamSession session) {
+  HistorySource(
+      TableContext table,
+      StreamPlan plan,
+      int maxWorkerCount,
+      DeliveryQueue queue,
+      StreamSession session) {
+    this.maxWorkerCount = maxWorkerCount;
     this.table = table;
     this.queue = queue;
     this.session = session;
@@ -65,7 +72,8 @@ final class HistorySource {
   private void startRound() {
     if (!closed) {
       reader =
-          new ColdChangeReader(table, columns, session.listHistoryRanges(), session::verifyPlan);
+          new ColdChangeReader(
+              table, columns, session.listHistoryRanges(), maxWorkerCount, session::verifyPlan);
       resume();
     }
   }

@@ -55,10 +55,10 @@ public final class SessionStream implements ChangeStream {
   /** The delivery whose pooled block the last cursor reads. */
   private Delivery.@Nullable Decoded borrowedDelivery;
 
-  private SessionStream(TableContext table, StreamPlan plan) {
+  private SessionStream(TableContext table, StreamPlan plan, ReadAhead readAhead) {
     client = table.getClient();
     projection = plan.projection();
-    session = new StreamSession(table, plan);
+    session = new StreamSession(table, plan, readAhead);
     queue = session.getQueue();
     startOffsets = plan.start();
     positions = new long[table.getInfo().bucketCount()];
@@ -73,11 +73,16 @@ public final class SessionStream implements ChangeStream {
 
   /** Resolves the start and end offsets, and starts to prefetch changes. */
   public static CompletableFuture<ChangeStream> open(TableContext table, StreamOptions options) {
+    return open(table, options, ReadAhead.DEFAULT);
+  }
+
+  public static CompletableFuture<ChangeStream> open(
+      TableContext table, StreamOptions options, ReadAhead readAhead) {
     return StreamPlan.resolve(table, options)
         .thenCompose(new OffsetFinder(table)::checkNotExpired)
         .thenApplyAsync(
             plan -> {
-              var stream = new SessionStream(table, plan);
+              var stream = new SessionStream(table, plan, readAhead);
               stream.session.start();
               return stream;
             },

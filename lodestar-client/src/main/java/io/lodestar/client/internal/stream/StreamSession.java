@@ -73,7 +73,7 @@ final class StreamSession {
   private boolean assignmentPending;
   private boolean stopped;
 
-  StreamSession(TableContext table, StreamPlan plan) {
+  StreamSession(TableContext table, StreamPlan plan, ReadAhead readAhead) {
     this.table = table;
     client = table.getClient();
     loop = client.getLoop();
@@ -94,8 +94,8 @@ final class StreamSession {
             ? Long.MAX_VALUE
             : TimeUnit.NANOSECONDS.convert(
                 Objects.requireNonNullElse(outageTimeout, client.getConfig().requestTimeout()));
-    queue = new DeliveryQueue(this::resumeLater);
-    history = new HistorySource(table, plan, queue, this);
+    queue = new DeliveryQueue(readAhead.queueBytes(), this::resumeLater);
+    history = new HistorySource(table, plan, readAhead.coldWorkerCount(), queue, this);
     epochs = new StreamEpochs(table, plan);
     for (OffsetRange range : plan.ranges()) {
       if (range.countChanges() > 0) {
@@ -388,7 +388,7 @@ final class StreamSession {
   }
 
   private int getWindowBytes() {
-    int share = DeliveryQueue.CAPACITY_BYTES / Math.max(1, flows.size());
+    int share = queue.getCapacityBytes() / Math.max(1, flows.size());
     return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, share));
   }
 
