@@ -411,11 +411,12 @@ class SqlIT {
         "STRING | 'milk' | REPEAT('x', 9000) | 0",
         "DOUBLE | 0 | -1 * CAST(x - 1 AS DOUBLE) | 1",
         "FLOAT | 0 | CAST(-1 * CAST(x - 1 AS FLOAT) AS FLOAT) | 1",
+        "DOUBLE | CAST('NaN' AS DOUBLE) | SQRT(-x) | 1",
         "UUID | '0000000a-0000-0000-0000-00000000000b' | REPEAT('0000000A-0000-0000-0000-00000000000B', x) | 0"
       })
   void lookupJoinComparesKeysLikeSql(String type, String stored, String probe, int matchCount)
       throws Exception {
-    String name = "by_" + type.toLowerCase(Locale.ROOT);
+    String name = "by_" + (type + stored).replaceAll("\\W", "").toLowerCase(Locale.ROOT);
     cluster.createTable(name, "k " + type, "k");
     batch.executeSql("INSERT INTO %s VALUES (%s)".formatted(name, stored)).await();
     String query =
