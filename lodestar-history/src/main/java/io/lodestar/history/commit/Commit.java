@@ -35,13 +35,27 @@ public record Commit(String headName, Head head) {
 
   /** Applies {@code update} to {@code parent} and writes the result. Blocks. */
   public static Commit write(Head parent, HistoryUpdate update, Context context) {
+    return update instanceof HistoryUpdate.RelocateAndApply relocation
+        ? write(parent, relocation.update(), context, /* relocates= */ true)
+        : write(
+            parent,
+            update,
+            context,
+            /* relocates= */ update instanceof HistoryUpdate.RelocateIceberg);
+  }
+
+  private static Commit write(
+      Head parent, HistoryUpdate update, Context context, boolean relocates) {
     TableInfo table = context.table();
     long sequence = parent.sequence() + 1;
     var names = new ObjectNames(sequence, context.seed());
     var iceberg = new IcebergWriter(context.store(), table.schema(), sequence, names);
     var segments = new SegmentEditor(parent, context, names, iceberg);
     var bases = new BaseEditor(parent, context, names, iceberg);
-    if (parent.needsIcebergUpgrade()) {
+    if (relocates) {
+      segments.rewriteManifests(_ -> true);
+    }
+    if (relocates || parent.needsIcebergUpgrade()) {
       bases.rewritePages();
     }
     EpochHistory epochs = parent.epochs();
@@ -86,11 +100,9 @@ public record Commit(String headName, Head head) {
             segments.removeSegmentsBelow(bases.getEarliestOffsets());
             yield DataOperations.DELETE;
           }
-          case HistoryUpdate.RelocateIceberg _ -> {
-            segments.rewriteManifests(_ -> true);
-            bases.rewritePages();
-            yield DataOperations.REPLACE;
-          }
+          case HistoryUpdate.RelocateIceberg _ -> DataOperations.REPLACE;
+          case HistoryUpdate.RelocateAndApply _ ->
+              throw new IllegalArgumentException("update is a nested relocation: " + update);
           case HistoryUpdate.RepairMetadata repair -> {
             repair.segments().forEach(segments::repairSegments);
             segments.rewriteManifests(repair.damagedNames()::contains);
@@ -120,8 +132,11 @@ public record Commit(String headName, Head head) {
     CommitInvariants.checkSuccessor(
         parent, draft, /* mayDropBases= */ update instanceof HistoryUpdate.RepairMetadata);
     // The earlier snapshots name the old location.
-    Head previous =
-        update instanceof HistoryUpdate.RelocateIceberg ? Head.createEmpty(table, 0) : parent;
+    Head previous = relocates ? Head.createEmpty(table, 0) : parent;
+    if (relocates) {
+      // A stream would take an append for the table's first commit.
+      operation = DataOperations.REPLACE;
+    }
     if (update instanceof HistoryUpdate.RepairMetadata && !parent.needsIcebergUpgrade()) {
       // Each table differs from an empty one, and so gets a new manifest list.
       previous =

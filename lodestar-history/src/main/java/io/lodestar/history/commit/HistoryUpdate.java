@@ -34,6 +34,7 @@ public sealed interface HistoryUpdate {
               repair.segments().stream().flatMap(segment -> segment.files().stream()).toList());
       case AddBases add -> getBaseFileLengths(add.bases());
       case ReplaceBases replace -> getBaseFileLengths(replace.bases());
+      case RelocateAndApply relocation -> relocation.update().getNewFileLengths();
       case RelocateIceberg _,
           ExpireHistory _,
           StartEpochs _,
@@ -76,6 +77,9 @@ public sealed interface HistoryUpdate {
 
   /** Rewrites the Iceberg tables, whose locations are absolute, after the blob store has moved. */
   record RelocateIceberg() implements HistoryUpdate {}
+
+  /** Like {@link RelocateIceberg} and then {@code update}, in one commit. */
+  record RelocateAndApply(HistoryUpdate update) implements HistoryUpdate {}
 
   /**
    * Replaces lost metadata, and writes new manifest lists and {@code metadata.json} files.

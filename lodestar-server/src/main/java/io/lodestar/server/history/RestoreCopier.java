@@ -9,6 +9,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.iceberg.IcebergLocation;
 import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreCopier {
   /** {@code linker} is null once {@code head} has all of the source's metadata. */
-  private record Position(Head head, @Nullable HistoryLinker linker) {}
+  private record Position(Head head, @Nullable HistoryLinker linker, boolean needsRelocation) {}
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
@@ -92,12 +93,14 @@ final class RestoreCopier {
     PendingRestore.Progress progress = restore.progress();
     if (progress == null) {
       var linker = new HistoryLinker(histories, restore.point(), uuid);
-      return new Position(linker.createEmptyHead(nowMicros), linker);
+      return new Position(linker.createEmptyHead(nowMicros), linker, /* needsRelocation= */ false);
     }
     Head head = store.readHead(progress.head());
     store.writeMarker(new Commit(progress.head(), head).createMarker());
     return new Position(
-        head, progress.linked() ? null : new HistoryLinker(histories, restore.point(), uuid));
+        head,
+        progress.linked() ? null : new HistoryLinker(histories, restore.point(), uuid),
+        IcebergLocation.hasMoved(store, head));
   }
 
   private CompletableFuture<Head> runSteps(Position position) {
@@ -125,8 +128,13 @@ final class RestoreCopier {
     HistoryLinker linker = parent.linker();
     TableInfo table =
         linker == null ? parent.head().table() : linker.getNextDefinition(parent.head());
+    // The linker derives each step from the sequence, so a relocation cannot have its own commit.
     return context
-        .writeCommit(store, table, parent.head(), update)
+        .writeCommit(
+            store,
+            table,
+            parent.head(),
+            parent.needsRelocation() ? new HistoryUpdate.RelocateAndApply(update) : update)
         .thenCompose(commit -> publishCommit(commit, parent.linker()));
   }
 
@@ -146,7 +154,8 @@ final class RestoreCopier {
               return context.runBlocking(
                   () -> {
                     store.writeMarker(commit.createMarker());
-                    return new Position(commit.head(), linked ? null : linker);
+                    return new Position(
+                        commit.head(), linked ? null : linker, /* needsRelocation= */ false);
                   });
             });
   }
