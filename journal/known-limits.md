@@ -63,8 +63,9 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | "Cannot drift apart", and an index that differs from history | Not examined yet |
 | A Flink sink does not notice a declared loss | [Fixed](bug-sink-misses-lost-writes.md) |
 | "Never reaches a dropped table" | [Open](bug-cut-off-node-shows-dropped-table.md) |
+| Import "does not guess", yet reads `1.234` as a fraction | The [manual](../docs/import.md#what-needs-an-option) now names this default. It applies only if nothing in the file suggests a decimal comma; a refusal would reject ordinary files with three decimals. |
 | `sql` prints rows before an error | [Fixed](bug-sql-casts-values.md) for `TIME '24:00:00'` |
-| Readers without an owner; more replicas than racks; import's default for `1.234`; a long frame closes its connection | Not examined yet |
+| Readers without an owner; more replicas than racks; a long frame closes its connection | Not examined yet |
 | Flink's filters select buckets although they are "not pushed down" | The [manual](../docs/flink.md#limits) is corrected |
 | **Leads** | |
 | An I/O error counts as an absent file | [Fixed](bug-damaged-metadata-deletes-replicas.md) |
@@ -80,7 +81,9 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | A failed drain leaves join rows | [Fixed](bug-flink-failed-drain-keeps-join-rows.md) |
 | A sink with another parallelism than its source | [Fixed](bug-flink-sink-parallelism-reorders-changes.md) |
 | Import accepts a JSON exponent as an integer key | [Fixed](bug-import-silent-misreads.md) |
-| Import of pandas' extreme timestamps, Parquet's JSON type and `BYTE_STREAM_SPLIT` | Not examined yet |
+| Import of pandas' extreme timestamps, Parquet's JSON type, and an exponent in a decimal key | [Fixed](bug-import-misreads-rare-values.md) |
+| Import of `BYTE_STREAM_SPLIT` | [Open](bug-import-refuses-byte-stream-split.md) |
+| Stray quotes with the delimiter `\|` | [Fixed](bug-import-later-header-with-other-columns.md) |
 | `?` or `#` in `blob.location` | [Fixed](bug-question-mark-in-blob-location.md) |
 | A hedged upload completes after a purge | [Fixed](bug-hedged-put-revives-purged-table.md) |
 | Unbounded unpublished ranges, snapshots for followers and reports of nodes | [Fixed](size-limits.md); [also](bug-node-report-exceeds-frame.md) for the report in the status |
