@@ -201,7 +201,7 @@ class AmbiguousInputTest {
     Column column = Column.parse("v DOUBLE");
     var random = new Random(1);
     int evidenceCount = 0;
-    for (int iteration = 0; iteration < 30_000; iteration++) {
+    for (int iteration = 0; iteration < 50_000; iteration++) {
       String number =
           random
               .ints(random.nextInt(2, 7), 0, parts.size())

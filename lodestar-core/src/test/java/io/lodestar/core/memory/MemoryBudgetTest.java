@@ -1,4 +1,6 @@
 package io.lodestar.core.memory;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +25,25 @@ class MemoryBudgetTest {
     }
     assertThat(accounts.stream().mapToLong(MemoryAccount::getUsedBytes).sum())
         .isBetween(TOTAL_BYTES, TOTAL_BYTES + TOTAL_BYTES / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {256L << 20, 1000L << 20, TOTAL_BYTES})
+  void onlyPoolsAtTheirMinimumExceedBudget(long totalBytes) {
+    var sizedBudget = new MemoryBudget(totalBytes);
+    long usedBytes = 0;
+    long unreservedMinimumBytes = 0;
+    for (MemoryPool pool : MemoryPool.values()) {
+      MemoryAccount account = sizedBudget.openAccount(pool, 1);
+      account.reportUsage(account.getLimitBytes());
+      if (pool.isOnHeap()) {
+        usedBytes += account.getUsedBytes();
+        if (account.getUsedBytes() == pool.getMinAccountBytes()) {
+          unreservedMinimumBytes += account.getUsedBytes() - pool.getReservedBytes(totalBytes);
+        }
+      }
+    }
+    assertThat(usedBytes).isBetween(totalBytes, totalBytes + unreservedMinimumBytes);
   }
 
   @Test
