@@ -7,3 +7,4 @@ Status: open.
 - **Cause:** The key clock resumes at its last logged value, so it omits the downtime. `KeyExpiry.isBeforeHorizon` subtracts the call's real age from it, so a call that waited for longer than the margin seems to precede the horizon.
 - **Possible fix:** Adding the downtime by the wall clock was rejected: a clock that jumps ahead would let a delayed repetition apply twice. A client could instead state a value of the key clock that it received before the call began. That needs a protocol change, and is untried.
 - **Test:** `ExpiryScenarioTest.newKeyWhoseCallWaitsForRestartApplies` is expected to fail.
+- **Not undone,** because the bug that the earlier fix removed applied writes twice.

@@ -43,7 +43,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Valid positions fail after a declared loss | [Fixed](bug-declared-loss-refuses-valid-position.md) |
 | A call that overlaps a restart of the controller is refused | [Fixed](bug-restart-refuses-administration-call.md) |
 | Outside engines fail on a moved blob store | [Fixed](bug-moved-store-breaks-engines.md) |
-| History lag on MinIO and lookup latency at the full load; the copy rates behind the one-hour repair | Not examined yet; they need many machines |
+| History lag on MinIO and lookup latency at the full load; the copy rates behind the one-hour repair | In the [known issues](../README.md#unproven-at-full-scale), without a test: they need many machines |
 | **Security** | |
 | A failed restore leaves its copy | [Fixed](bug-restart-aborts-restore.md) |
 | Revocation needs restarts; presigned URLs and node connections outlive credentials, which expire by wall clocks; outside engines bypass grants; conditions reveal rows; `--set` shows a secret; no encryption at rest, rate limit or audit log | Break no promise; see [security](../docs/security.md) |
@@ -53,7 +53,12 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Restrictions of the full-disk schedule | [Open](bug-full-disks-block-new-leader.md) |
 | Three failing seeds were not in CI | Fixed: [no leader](bug-survivor-without-replica-starts-no-log.md), [unknown key](bug-reused-key-block-numbers.md), [slow disk](bug-simulated-disk-stays-slow.md) |
 | The promise check accepts a refused `confirm-disk`, and a reader's failure after a declared loss | The first is [fixed](bug-new-table-blocks-recovery.md) for new tables, and the second [fixed](bug-declared-loss-refuses-valid-position.md) for logs that are proven complete. The check still accepts both. |
-| The audit's longer timeout; refusals that the checkers tolerate; the wait before the final scan by time; the memory budget's margin of 1%; tests that pass only with their own seed or size | Not examined yet |
+| The audit's longer timeout | By reading, the test was wrong: one round at the configured rate [takes up to 135 s](continuous-audit.md), and no duration is promised |
+| The wait before the final scan by time | By reading, the checker was wrong: a future time is refused, and times are promised to 1 s |
+| The memory budget's margin of 1% | Pools have minimums, so they cannot add up exactly. `onlyPoolsAtTheirMinimumExceedBudget` allows only those, also at the former 1,000 MiB. |
+| Fewer iterations in `AmbiguousInputTest` | Restored; it passes |
+| A longer stall in `BandwidthSchedulerTest` | With the shorter one, the test's precondition fails: the rate is 4 MB/s instead of below 2.5. The cause is not examined yet. |
+| Refusals that the checkers tolerate; the seed of `NetworkPriorityTest` | Not examined yet |
 | **Contradictions between documents** | |
 | The lag bound has conditions | Fixed for [lack of CPU](bug-controller-elections-stall-history.md) and [a sole replica](bug-sole-replica-is-not-tiered.md); open for [the controller's majority](bug-controller-outage-stalls-history.md) |
 | `tiering.interval` can exceed the lag bound | True, and unchanged: an interval above four minutes is an explicit request for a longer lag, and a maximum would keep existing configurations from starting. P4 now names the setting. |
@@ -65,7 +70,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | "Never reaches a dropped table" | [Open](bug-cut-off-node-shows-dropped-table.md) |
 | Import "does not guess", yet reads `1.234` as a fraction | The [manual](../docs/import.md#what-needs-an-option) now names this default. It applies only if nothing in the file suggests a decimal comma; a refusal would reject ordinary files with three decimals. |
 | `sql` prints rows before an error | [Fixed](bug-sql-casts-values.md) for `TIME '24:00:00'` |
-| Readers without an owner; more replicas than racks; a long frame closes its connection | Not examined yet |
+| Readers without an owner; more replicas than racks; a long frame closes its connection | The manual is corrected. A reader without an owner has nobody to restrict commits to, five replicas cannot be in three distinct racks, and the clients send no such frame. |
 | Flink's filters select buckets although they are "not pushed down" | The [manual](../docs/flink.md#limits) is corrected |
 | **Leads** | |
 | An I/O error counts as an absent file | [Fixed](bug-damaged-metadata-deletes-replicas.md) |
