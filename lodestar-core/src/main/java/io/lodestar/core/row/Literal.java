@@ -66,7 +66,7 @@ record Literal(Object neighbor, int order) {
     if (Values.isNonFinite(number)) {
       return number.doubleValue() < 0 ? new Literal(min, -1) : new Literal(max, 1);
     }
-    BigDecimal exact = Values.toFixedPoint(type, number);
+    BigDecimal exact = Values.toFixedPoint(number);
     // The magnitude is bounded first, because setScale on an extreme exponent takes very long.
     BigDecimal neighbor =
         exact.abs().compareTo(max.ulp()) < 0

@@ -3,6 +3,7 @@ package io.lodestar.core.row;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.math.DoubleMath;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import java.math.BigDecimal;
@@ -25,10 +26,6 @@ public final class Values {
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final int NANOS_PER_MICRO = 1000;
-
-  /** A float whose text omits more digits approximates that text, as 19.99 and 0.1 do. */
-  private static final int MAX_OMITTED_DIGIT_COUNT = 2;
-
   private static final Pattern UUID_SYNTAX =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
@@ -51,13 +48,13 @@ public final class Values {
                 value instanceof Integer
                     ? value
                     : value instanceof Number number
-                        ? (Object) toFixedPoint(type, number).intValueExact()
+                        ? (Object) toFixedPoint(number).intValueExact()
                         : null;
             case BIGINT ->
                 value instanceof Long
                     ? value
                     : value instanceof Number number
-                        ? (Object) toFixedPoint(type, number).longValueExact()
+                        ? (Object) toFixedPoint(number).longValueExact()
                         : null;
             case FLOAT ->
                 value instanceof Number number && !isOverflow(number, number.floatValue())
@@ -68,7 +65,7 @@ public final class Values {
                     ? (Object) number.doubleValue()
                     : null;
             case DECIMAL ->
-                value instanceof Number number ? rescale(type, toFixedPoint(type, number)) : null;
+                value instanceof Number number ? rescale(type, toFixedPoint(number)) : null;
             case STRING ->
                 value instanceof String text && !hasUnpairedSurrogate(text) ? value : null;
             case BYTES -> value instanceof byte[] ? value : null;
@@ -144,18 +141,14 @@ public final class Values {
   }
 
   /**
-   * Returns the value that {@code number} has in an integer or decimal column of {@code type}. The
-   * text of a large float omits its last digits, so its binary value counts if it is whole, or has
-   * a short fraction that the column can hold.
+   * Returns the value that {@code number} has in an integer or decimal column. A large whole float
+   * prints with zeros for its last digits, so only a fraction, such as 0.1, is taken as it prints.
    */
-  static BigDecimal toFixedPoint(DataType type, Number number) {
-    BigDecimal printed = toDecimal(number);
-    if (!(number instanceof Double || number instanceof Float)) {
-      return printed;
-    }
-    var binary = new BigDecimal(number.doubleValue());
-    int maxScale = Math.min(type.scale(), printed.scale() + MAX_OMITTED_DIGIT_COUNT);
-    return binary.scale() <= Math.max(0, maxScale) ? binary : printed;
+  static BigDecimal toFixedPoint(Number number) {
+    boolean isBinary = number instanceof Double || number instanceof Float;
+    return isBinary && DoubleMath.isMathematicalInteger(number.doubleValue())
+        ? new BigDecimal(number.doubleValue())
+        : toDecimal(number);
   }
 
   static BigDecimal toDecimal(Number number) {

@@ -20,23 +20,11 @@ class WholeFloatTest {
   }
 
   @Test
-  void storesExactFractionOfLargeFloat() {
-    assertThat(Values.convert(Column.parse("value DECIMAL(20,2)"), 2_500_000f + 0.25f))
-        .isEqualTo(new BigDecimal("2500000.25"));
-  }
-
-  @Test
-  void storesExactFractionOfLargeDouble() {
-    assertThat(Values.convert(Column.parse("value DECIMAL(20,2)"), 0x1p50 + 0.25))
-        .isEqualTo(new BigDecimal("1125899906842624.25"));
-  }
-
-  @Test
-  void storesApproximateFractionAsItPrintsInAnyScale() {
-    assertThat(Values.convert(Column.parse("value DECIMAL(38,18)"), 1234.56f))
-        .isEqualTo(new BigDecimal("1234.560000000000000000"));
-    assertThat(Values.convert(Column.parse("value DECIMAL(20,1)"), 2_500_000.2f))
-        .isEqualTo(new BigDecimal("2500000.2"));
+  void storesFractionOfLargeFloatAsItPrints() {
+    Column column = Column.parse("value DECIMAL(19,4)");
+    assertThat(Values.convert(column, 70_000.06f)).isEqualTo(new BigDecimal("70000.0600"));
+    assertThat(Values.convert(column, 2_500_000f + 0.25f))
+        .isEqualTo(new BigDecimal("2500000.2000"));
   }
 
   @Test

@@ -10,10 +10,12 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BaseSummary;
@@ -200,6 +202,39 @@ class DamagedChangelogScenarioTest {
     listChangelogFiles().forEach(location -> objects.get(location)[bucketColumnPosition] ^= 1);
 
     assertThat(runAudit().getLast().status()).isEqualTo(AuditRpcs.Status.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "healthy-with-lost-history", symptom = "the health without history")
+  void unrepairableFileDegradesTheStatus() {
+    startScenario(Map.of("wal.retained-size", "256KiB"));
+    Set<String> oldestFiles = listChangelogFiles();
+    waitUntilHotLogsAreCut();
+    waitUntilIdle();
+    objects.keySet().removeAll(oldestFiles);
+    startAudit(scenario.awaitLeader());
+    scenario.runMillis(30_000);
+
+    assertThat(listChangelogFiles()).containsAnyElementsOf(oldestFiles);
+    assertThat(scenario.fetchStatus().health())
+        .as("the health without history")
+        .isNotEqualTo(ClusterHealth.HEALTHY);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "long-tiering-interval-exceeds-lag",
+      symptom = "the files after five minutes")
+  void longTieringIntervalKeepsTheLagBound() {
+    startScenario(Map.of("tiering.interval", "3600s"));
+    waitUntilIdle();
+    scenario.workload.writeToEveryBucket();
+    Set<String> oldFiles = Set.copyOf(objects.keySet());
+    scenario.runMillis(300_000);
+
+    assertThat(Sets.difference(objects.keySet(), oldFiles))
+        .as("the files after five minutes")
+        .anyMatch(location -> location.contains("/changelog/") && location.endsWith(".parquet"));
   }
 
   @Test
