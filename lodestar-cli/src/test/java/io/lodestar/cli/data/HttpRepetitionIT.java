@@ -41,13 +41,24 @@ class HttpRepetitionIT {
       cluster.pauseNode(3);
       assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
       sendRequest(socket, "write", "key", INCREMENT);
+      String otherIncrement = INCREMENT.replace("\"id\":1", "\"id\":2");
       // A later key shows the expiry. Each poll renews it, so the interval exceeds its retention.
-      while (postWrite("write", "later", INCREMENT).contains("\"offset\":1")) {
+      while (postWrite("write", "later", otherIncrement).contains("\"offset\":1")) {
         Thread.sleep(Duration.ofSeconds(6));
       }
       cluster.resumeNode(3);
 
       assertThat(readResponse(socket)).containsPattern("HTTP/1.1 50[34]|\"offset\":0");
+    }
+    try (Lodestar client = connectClient()) {
+      assertThat(
+              client
+                  .openTable("items")
+                  .lookupRow(Row.of("id", 1))
+                  .orElseThrow()
+                  .row()
+                  .getValue("total"))
+          .isEqualTo(1);
     }
   }
 
@@ -76,8 +87,7 @@ class HttpRepetitionIT {
             directory,
             ProcessCluster.createTestSpec(nodeCount)
                 .withSetting("session.timeout", sessionTimeout));
-    var config = ClientConfig.of(cluster.getServers()).withRequestTimeout(Duration.ofMinutes(2));
-    try (Lodestar client = Lodestar.connectToCluster(config)) {
+    try (Lodestar client = connectClient()) {
       // The lookup waits for the first leader.
       var unused =
           client
@@ -87,6 +97,11 @@ class HttpRepetitionIT {
                       .withReplicaCount(nodeCount))
               .lookupRow(Row.of("id", 1));
     }
+  }
+
+  private Lodestar connectClient() {
+    return Lodestar.connectToCluster(
+        ClientConfig.of(cluster.getServers()).withRequestTimeout(Duration.ofMinutes(2)));
   }
 
   private Socket connectToNode(int nodeId) throws IOException {

@@ -165,11 +165,14 @@ class RequestScenarioTest {
         .addReader(scenario.otherClient, false)
         .setListener(change -> scenario.client.lookup(change.key()));
 
-    for (int stock = 1; stock <= 6; stock++) {
-      SimulatedNode target = stock % 2 == 1 ? slowNode : leader;
+    int stock = 0;
+    for (int round = 0; round < 6; round++) {
+      SimulatedNode target = round % 2 == 0 ? slowNode : leader;
       boolean hasTargetLed = false;
-      // Another node can win an election while the target syncs its vote.
-      for (int attempt = 0; attempt < 5 && !hasTargetLed; attempt++) {
+      // Another node can win an election while the slow one syncs its vote.
+      int maxAttemptCount = target.equals(slowNode) ? 5 : 1;
+      for (int attempt = 0; attempt < maxAttemptCount && !hasTargetLed; attempt++) {
+        stock++;
         if (target.equals(slowNode)) {
           // A node accepts no leadership for a while after it has detected that its disk is slow.
           slowNode.getHost().resetIoLatency();
