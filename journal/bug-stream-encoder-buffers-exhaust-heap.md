@@ -1,9 +1,13 @@
-# A stream's column buffers exhaust the heap
+# One stream of a wide table with large values exhausted the heap
 
-Status: open.
+Status: fixed.
 
-- **Found by** an independent tester (a model) of the core.
-- **Trigger:** A stream reads 900 columns with values of 200 kB, from nodes with 512 MiB.
-- **Symptom:** The heap is exhausted.
-- **Cause:** By reading, `BlockEncoder` keeps up to 256 KiB in each buffer of each column. `BlockCursor` trims in the same way.
-- **Test:** None yet.
+**Found by** an independent tester (a model) of the core. A table had 900 `BYTES` columns and one live stream, and each upsert put 200 kB into a random column. Two of three nodes with 512 MiB ran out of memory within 45 s.
+
+**Cause.** `BlockEncoder` limited each column's idle buffers to 256 KiB, but not their sum, and a shard keeps up to 8 idle encoders. The [same mistake](bug-column-buffers.md) had been fixed only for Parquet.
+
+**Fix.** After each block, the buffers of all columns together keep 2 MiB. Likewise, each link to a peer kept a frame buffer of up to 1 MiB; a shard's links now keep 8 MiB together.
+
+**Test.** `ChangeBlockTest.idleEncoderRetainsNeitherItsInputNorThePeakOfEachColumn` measures 46 MB without the fix. The limit of the links has no test.
+
+**Cost.** Buffers beyond these limits are allocated again for each block or frame. Speed was not measured.

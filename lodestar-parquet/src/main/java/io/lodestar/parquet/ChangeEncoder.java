@@ -66,6 +66,7 @@ public final class ChangeEncoder {
           splitter.addChange(batch, change);
         }
       }
+      change.releaseInput();
       splitter.flush();
       output.clear();
       IntArrayList checksums = new IntArrayList();

@@ -3,10 +3,10 @@ package io.lodestar.parquet;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.parquet.column.ChunkInfo;
 import io.lodestar.parquet.column.ChunkReader;
 import io.lodestar.parquet.column.ColumnVector;
-import io.lodestar.parquet.column.RetentionLimit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

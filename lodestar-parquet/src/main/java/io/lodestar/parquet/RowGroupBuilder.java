@@ -1,11 +1,11 @@
 package io.lodestar.parquet;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.column.ChunkWriter;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.PageCompressor;
-import io.lodestar.parquet.column.RetentionLimit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;

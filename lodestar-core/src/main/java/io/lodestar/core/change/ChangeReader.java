@@ -49,6 +49,11 @@ public final class ChangeReader {
     return this;
   }
 
+  /** Drops the reference to the batch's array. */
+  public void releaseInput() {
+    input.clear();
+  }
+
   /** Advances to the next change, or returns false after the last. */
   public boolean next() {
     if (nextOffset == endOffset) {

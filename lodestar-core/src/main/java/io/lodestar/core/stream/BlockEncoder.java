@@ -2,6 +2,7 @@ package io.lodestar.core.stream;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
@@ -21,6 +22,9 @@ public final class BlockEncoder {
   public static final int TARGET_BLOCK_BYTES = 1 << 20;
 
   private static final int MAX_IDLE_BUFFER_BYTES = 256 << 10;
+
+  /** For the buffers of all columns together. */
+  private static final int MAX_IDLE_COLUMN_BYTES = 2 * TARGET_BLOCK_BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
 
@@ -111,6 +115,8 @@ public final class BlockEncoder {
     if (!ranges.isEmpty()) {
       blocks.add(finishBlock(columns));
     }
+    change.releaseInput();
+    row.releaseArrays();
     return blocks;
   }
 
@@ -215,7 +221,18 @@ public final class BlockEncoder {
       moveSection(buffers.oldCells(), buffers.width());
       encodedColumns[buffers.column()] = takeOutput();
     }
+    trimColumnBuffers();
     return new ChangeBlock(blockRanges, header, encodedColumns);
+  }
+
+  /** Includes the columns of earlier projections. */
+  private void trimColumnBuffers() {
+    var retention = new RetentionLimit(MAX_IDLE_COLUMN_BYTES);
+    for (ColumnBuffers buffers : allColumns) {
+      retention.trimBuffer(buffers.states());
+      retention.trimBuffer(buffers.cells());
+      retention.trimBuffer(buffers.oldCells());
+    }
   }
 
   private void moveSection(ByteWriter values, int width) {

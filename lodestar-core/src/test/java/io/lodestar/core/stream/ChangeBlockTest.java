@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.bytes.RetainedArrays;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.change.ChangeWriter;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,27 @@ class ChangeBlockTest {
       }
     }
     assertThat(expected.next()).isFalse();
+  }
+
+  @Test
+  void idleEncoderRetainsNeitherItsInputNorThePeakOfEachColumn() throws IllegalAccessException {
+    Schema schema =
+        Schema.parse(
+            IntStream.range(0, 100)
+                .mapToObj(column -> "c" + column + " BYTES")
+                .collect(Collectors.joining(", ", "id INT, ", "")),
+            "id");
+    var output = new ByteWriter();
+    for (int column = 0; column < 100; column++) {
+      RowBuilder row =
+          new RowBuilder(schema).set("id", column).set("c" + column, new byte[200_000]);
+      ChangeWriter.writeChange(output, schema, 0, row.toKey(), null, row.toValue());
+    }
+    var batch = new ChangeBatch(0, 0, 0, 100, output.getArray(), 0, output.getLength());
+    var encoder = new BlockEncoder(schema);
+
+    assertThat(encoder.encodeBlocks(List.of(batch), selectAll(schema))).isNotEmpty();
+    assertThat(RetainedArrays.countBytes(encoder)).isLessThan(5 << 20);
   }
 
   @Test

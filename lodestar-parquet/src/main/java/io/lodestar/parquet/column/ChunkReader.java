@@ -6,6 +6,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.schema.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;

@@ -3,6 +3,7 @@ package io.lodestar.parquet.column;
 import com.google.common.math.IntMath;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.schema.DataType;
 import java.util.Arrays;
 

@@ -253,6 +253,8 @@ final class BucketLeader implements Proposer.RunListener {
       queue.startReads(evaluator, target);
     }
     loader.releaseInput();
+    evaluator.releaseInput();
+    workspace.releaseInput();
     return outcome == Outcome.ENTRY_FULL;
   }
 

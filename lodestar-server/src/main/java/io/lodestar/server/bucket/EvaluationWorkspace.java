@@ -26,6 +26,12 @@ public final class EvaluationWorkspace {
           .weakValues()
           .build(CacheLoader.from(Evaluator::new));
 
+  /** Drops the references to the last request. */
+  void releaseInput() {
+    operations.clear();
+    prefetcher.releaseInput();
+  }
+
   Evaluator getEvaluator(Schema schema) {
     return evaluators.getUnchecked(schema);
   }

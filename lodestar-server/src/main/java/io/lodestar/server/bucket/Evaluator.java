@@ -97,6 +97,13 @@ final class Evaluator {
     }
   }
 
+  /** Drops the last request and row, which would stay in memory until this schema's next write. */
+  void releaseInput() {
+    operation.releaseInput();
+    before.releaseArrays();
+    current.setAbsent();
+  }
+
   /** Runs first, so that an invalid batch is rejected whatever the outcome of its conditions. */
   private void validateBatch() {
     byte[] array = operation.getArray();

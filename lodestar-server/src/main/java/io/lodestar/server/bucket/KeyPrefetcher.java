@@ -35,6 +35,10 @@ final class KeyPrefetcher {
     return count;
   }
 
+  void releaseInput() {
+    operation.clear();
+  }
+
   private void prefetchKey(Schema schema, BucketIndex index) {
     if (operation.readByte() >= OperationWriter.BATCH) {
       return;

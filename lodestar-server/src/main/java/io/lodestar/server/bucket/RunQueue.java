@@ -93,6 +93,8 @@ final class RunQueue {
     }
     loader.setPrefetching(false);
     loader.releaseInput();
+    evaluator.releaseInput();
+    workspace.releaseInput();
   }
 
   /**

@@ -96,6 +96,7 @@ final class RequestDispatcher {
     while (input.hasRemaining()) {
       runs.add(WriteRun.read(input, client.getCaller()));
     }
+    input.clear();
     runs.removeIf(run -> !chargeOrRefuse(client, run));
     if (!runs.isEmpty()) {
       client.scheduleRuns(runs);

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.RetainedArrays;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.protocol.OperationWriter;
@@ -61,6 +62,20 @@ class EvaluatorTest {
   private Map<Integer, ModelRow> model = new HashMap<>();
   private long modelEndOffset;
   private long sequence;
+
+  @Test
+  void releasedEvaluatorRetainsNeitherTheRequestNorTheRow() throws IllegalAccessException {
+    RowBuilder row = newKey(1).set("stock", 1).set("note", "n".repeat(100_000));
+    for (Condition condition : List.of(Condition.ROW_ABSENT, Condition.ROW_EXISTS)) {
+      var write = new ByteWriter();
+      OperationWriter.writeUpsert(write, row, List.of(condition));
+      evaluate(write.toByteArray());
+    }
+    assertThat(RetainedArrays.countBytes(evaluator)).isGreaterThan(200_000);
+
+    evaluator.releaseInput();
+    assertThat(RetainedArrays.countBytes(evaluator)).isLessThan(1000);
+  }
 
   @Test
   void resultsAndRowsMatchTheModel() {

@@ -87,6 +87,7 @@ final class LookupQueue extends BucketQueue {
       reader.wrapKey(lookup.payload, 0, lookup.payload.length);
       reader.wrapValue(frame, valueOffset);
       lookup.complete(reader, version);
+      reader.releaseArrays();
     }
   }
 
@@ -94,6 +95,7 @@ final class LookupQueue extends BucketQueue {
     RowReader reader = owner.getReader();
     if (rows.stream().noneMatch(row -> hasUnknownColumns(reader, row.value(), 0))) {
       lookup.complete(reader, rows, hasMore);
+      reader.releaseArrays();
     }
   }
 

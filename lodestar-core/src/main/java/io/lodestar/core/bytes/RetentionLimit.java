@@ -1,4 +1,4 @@
-package io.lodestar.parquet.column;
+package io.lodestar.core.bytes;
 
 /**
  * The capacity that the idle buffers of all columns may keep for reuse. Without it they would keep
@@ -7,6 +7,7 @@ package io.lodestar.parquet.column;
  */
 public final class RetentionLimit {
   private static final int MAX_PAGE_BUFFER_BYTES = 4 << 20;
+  private static final int MAX_UNTRIMMED_BYTES = 256;
 
   private long remainingBytes;
 
@@ -19,8 +20,15 @@ public final class RetentionLimit {
     return new RetentionLimit(MAX_PAGE_BUFFER_BYTES);
   }
 
+  /** Releases the array of {@code buffer}, which must be empty, unless it fits this limit. */
+  public void trimBuffer(ByteWriter buffer) {
+    if (!tryRetain(buffer.getArray().length)) {
+      buffer.clearAndTrim(MAX_UNTRIMMED_BYTES);
+    }
+  }
+
   /** Returns false if buffers of {@code byteCount} must be released. */
-  boolean tryRetain(long byteCount) {
+  public boolean tryRetain(long byteCount) {
     if (byteCount > remainingBytes) {
       return false;
     }
