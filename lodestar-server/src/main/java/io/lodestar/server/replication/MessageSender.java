@@ -1,6 +1,7 @@
 package io.lodestar.server.replication;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.raft.Message;
@@ -51,6 +52,11 @@ final class MessageSender {
     if (frame.getLength() >= FRAME_BYTES) {
       flushMessages();
     }
+  }
+
+  /** Must follow {@link #flushMessages}. */
+  void trimBuffer(RetentionLimit retention) {
+    retention.trimBuffer(frame);
   }
 
   void flushMessages() {

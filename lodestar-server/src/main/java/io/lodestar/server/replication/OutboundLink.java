@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
@@ -145,9 +146,11 @@ final class OutboundLink implements ConnectionListener {
     }
   }
 
-  void flushMessages() {
+  void flushMessages(RetentionLimit retention) {
     if (connections != null) {
-      connections.messages.flushMessages();
+      MessageSender messages = connections.messages;
+      messages.flushMessages();
+      messages.trimBuffer(retention);
     }
   }
 

@@ -2,6 +2,7 @@ package io.lodestar.server.replication;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
@@ -30,6 +31,9 @@ final class Peers {
   private static final long SLOW_MARGIN_NANOS = 100_000;
 
   private static final long MIN_SLOW_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** For the frame buffers of all outbound links together. */
+  private static final int MAX_IDLE_FRAME_BYTES = 8 << 20;
 
   /** A node and the link to each of its shards. */
   private record PeerNode(NodeInfo info, @Nullable OutboundLink[] links) {}
@@ -170,7 +174,8 @@ final class Peers {
   }
 
   void flushMessages() {
-    outboundLinks.forEach(OutboundLink::flushMessages);
+    var retention = new RetentionLimit(MAX_IDLE_FRAME_BYTES);
+    outboundLinks.forEach(link -> link.flushMessages(retention));
     inboundLinks.values().forEach(InboundLink::flushReplies);
   }
 
