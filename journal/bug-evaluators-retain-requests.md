@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A leader releases them after it evaluates or prefetches. These readers now release their last input too: a client's row reader of each table, those of idle stream and tiering encoders, and a shard's readers of write frames.
 
-**Test.** `EvaluatorTest.releasedEvaluatorRetainsNeitherTheRequestNorTheRow`.
+**Tests.** `WideTableScenarioTest.idleLeaderRetainsNoRequestInItsEvaluator` fails without the fix. `EvaluatorTest.releasedEvaluatorRetainsNeitherTheRequestNorTheRow` covers conditions. The tester's reproduction passes.
 
 **Cost.** A few stores per entry and per lookup.

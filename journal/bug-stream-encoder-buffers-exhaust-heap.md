@@ -8,6 +8,8 @@ Status: fixed.
 
 **Fix.** After each block, the buffers of all columns together keep 2 MiB. Likewise, each link to a peer kept a frame buffer of up to 1 MiB; a shard's links now keep 8 MiB together.
 
-**Test.** `ChangeBlockTest.idleEncoderRetainsNeitherItsInputNorThePeakOfEachColumn` measures 46 MB without the fix. The limit of the links has no test.
+A client's `BlockCursor` does not have the mistake: it decodes all columns into one buffer, which holds one block or at most 4 MiB.
+
+**Test.** `ChangeBlockTest.idleEncoderRetainsNeitherItsInputNorThePeakOfEachColumn` measures 46 MB without the fix. The tester's reproduction passes. The limit of the links has no test.
 
 **Cost.** Buffers beyond these limits are allocated again for each block or frame. Speed was not measured.

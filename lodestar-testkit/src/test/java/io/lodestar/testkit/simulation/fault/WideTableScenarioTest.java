@@ -10,6 +10,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
+import io.lodestar.core.bytes.RetainedArrays;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.io.FileInfo;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 
 /** The sizes of tiered files and of replicas' states. */
@@ -82,6 +84,20 @@ class WideTableScenarioTest {
     cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
 
     assertThat(awaitTieredFiles(cluster, 300).size()).isBetween(1, 5);
+  }
+
+  @Test
+  void idleLeaderRetainsNoRequestInItsEvaluator() throws IllegalAccessException {
+    var cluster = new SimulatedCluster(simulation, 1, Map.of("controller.replicas", "1"));
+    Lodestar client = createTable(cluster, Schema.parse("id INT, c BYTES", "id"));
+    Table table = awaitResult(client.openTableAsync("wide"));
+    for (int count = 0; count < 2; count++) {
+      awaitResult(table.writeAsync(Write.upsert(Row.of("id", 1).withValue("c", new byte[50_000]))));
+    }
+
+    Bucket bucket = cluster.getNode(1).listBuckets().getFirst();
+    Object evaluator = FieldSupport.EXTRACTION.fieldValue("leader.evaluator", Object.class, bucket);
+    assertThat(RetainedArrays.countBytes(evaluator)).isLessThan(1000);
   }
 
   @Test
