@@ -276,9 +276,24 @@ public final class Admin {
   }
 
   public CompletableFuture<Boolean> confirmDiskAsync(int nodeId) {
+    return callConfirmation(DiskRpcs.CONFIRM_DISK, nodeId);
+  }
+
+  /**
+   * Like {@link #confirmDisk}, but also accepts a disk that counts as old, as the original does
+   * after a trial run of its copy at the same path. Writes that the copy acknowledged are lost
+   * unnoticed. A disk that lacks a replica's log is still refused.
+   */
+  @CanIgnoreReturnValue
+  public boolean forceConfirmDisk(int nodeId) {
+    return context.awaitMutation(() -> callConfirmation(DiskRpcs.FORCE_CONFIRM_DISK, nodeId));
+  }
+
+  private CompletableFuture<Boolean> callConfirmation(
+      RpcMethod<DiskRpcs.NodeStart, DiskRpcs.Confirmation> method, int nodeId) {
     return context
         .call(DiskRpcs.GET_NODE_START, new DiskRpcs.NodeReference(nodeId))
-        .thenCompose(start -> context.callMutation(DiskRpcs.CONFIRM_DISK, unused -> start))
+        .thenCompose(start -> context.callMutation(method, unused -> start))
         .thenApply(DiskRpcs.Confirmation::wasUnproven);
   }
 

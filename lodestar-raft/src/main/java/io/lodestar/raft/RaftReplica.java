@@ -32,6 +32,9 @@ public final class RaftReplica {
   private final BiConsumer<Integer, Message> syncedMessageSender;
   private final boolean wasEmptyAtOpen;
 
+  /** False if the replica started without a log, or with one that ends before its state machine. */
+  private boolean hadCompleteLog;
+
   /**
    * Loads a replica from {@code log}, which must be durable. It is passive until {@link #start}.
    */
@@ -61,6 +64,7 @@ public final class RaftReplica {
 
   /** Starts the replica, whose state machine reflects the entries up to {@code appliedIndex}. */
   public void start(long appliedIndex) {
+    hadCompleteLog = !wasEmptyAtOpen && appliedIndex <= state.log.getLastIndex();
     if (state.unproven && appliedIndex > state.log.getLastIndex()) {
       // The state machine never overtakes the disk, so this log is an old one.
       state.unproven = false;
@@ -130,6 +134,19 @@ public final class RaftReplica {
     if (state.unproven) {
       state.advanceCommitIndex(state.appliedIndex);
       recovery.confirmDisk();
+    }
+  }
+
+  /** Returns whether the replica counts as old only by its mark, which an operator may override. */
+  public boolean canOverrideDataLoss() {
+    return state.dataLost && hadCompleteLog;
+  }
+
+  /** Makes such a replica merely unproven, so that {@link #confirmDisk} applies to it. */
+  public void overrideDataLoss() {
+    if (canOverrideDataLoss()) {
+      state.unproven = true;
+      clearKnownDataLoss();
     }
   }
 

@@ -100,11 +100,19 @@ public final class NodeCommand {
           "States that a rebooted node's disk is the original, so that its replicas stop waiting for nodes that are down. Never use it for a restored copy.")
   int confirmDisk(
       @Parameters(paramLabel = "ID") int nodeId,
+      @Option(
+              names = "--force",
+              description =
+                  "Also accepts an original that counts as old because a copy of it has run. Writes that the copy acknowledged are lost.")
+          boolean isForced,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOptions output) {
     try (Lodestar client = clientOptions.connect()) {
-      String outcome =
-          client.getAdmin().confirmDisk(nodeId) ? "is confirmed" : "needs no confirmation";
+      boolean wasUnproven =
+          isForced
+              ? client.getAdmin().forceConfirmDisk(nodeId)
+              : client.getAdmin().confirmDisk(nodeId);
+      String outcome = wasUnproven ? "is confirmed" : "needs no confirmation";
       output.getStreams().err().println("The disk of node " + nodeId + " " + outcome + ".");
     }
     return ExitCodes.SUCCESS;

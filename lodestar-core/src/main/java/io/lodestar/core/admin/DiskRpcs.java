@@ -23,5 +23,9 @@ public final class DiskRpcs {
   public static final RpcMethod<NodeStart, Confirmation> CONFIRM_DISK =
       RpcMethod.of("admin.confirmDisk", NodeStart.class, Confirmation.class, Permission.ADMIN);
 
+  /** Like {@link #CONFIRM_DISK}, but accepts a disk that counts as old and has all of its logs. */
+  public static final RpcMethod<NodeStart, Confirmation> FORCE_CONFIRM_DISK =
+      RpcMethod.of("admin.forceConfirmDisk", NodeStart.class, Confirmation.class, Permission.ADMIN);
+
   private DiskRpcs() {}
 }

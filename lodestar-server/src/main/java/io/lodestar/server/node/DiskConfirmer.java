@@ -32,13 +32,24 @@ final class DiskConfirmer {
   private static final Logger LOG = LoggerFactory.getLogger(DiskConfirmer.class);
 
   private record LoopHost(EventLoop loop, ReplicaHost host, Consumer<Runnable> confirmer) {
-    CompletableFuture<DiskState> fetchDiskState(LongPredicate isGroupMoving) {
-      return CompletableFuture.supplyAsync(() -> host.getDiskState(isGroupMoving), loop);
+    CompletableFuture<DiskState> fetchDiskState(LongPredicate isGroupMoving, boolean isForced) {
+      return CompletableFuture.supplyAsync(
+          () ->
+              isForced
+                  ? host.getOverriddenDiskState(isGroupMoving)
+                  : host.getDiskState(isGroupMoving),
+          loop);
     }
 
-    CompletableFuture<Boolean> confirmDisk() {
+    CompletableFuture<Boolean> confirmDisk(boolean isForced) {
       var durable = new CompletableFuture<Boolean>();
-      loop.execute(() -> confirmer.accept(() -> durable.complete(true)));
+      loop.execute(
+          () -> {
+            if (isForced) {
+              host.overrideDataLoss();
+            }
+            confirmer.accept(() -> durable.complete(true));
+          });
       return durable;
     }
   }
@@ -62,13 +73,23 @@ final class DiskConfirmer {
     registerForwardedRpc(
         DiskRpcs.GET_NODE_START, NodeReference::nodeId, (_, _) -> completedFuture(start));
     registerForwardedRpc(
-        DiskRpcs.CONFIRM_DISK, NodeStart::nodeId, (request, _) -> confirmDisk(request));
+        DiskRpcs.CONFIRM_DISK,
+        NodeStart::nodeId,
+        (request, _) -> confirmDisk(request, /* isForced= */ false));
+    registerForwardedRpc(
+        DiskRpcs.FORCE_CONFIRM_DISK,
+        NodeStart::nodeId,
+        (request, _) -> confirmDisk(request, /* isForced= */ true));
   }
 
   /** Gives the worst state among the node's replicas, since they share one disk. */
   CompletableFuture<DiskState> fetchDiskState() {
+    return fetchDiskState(/* isForced= */ false);
+  }
+
+  private CompletableFuture<DiskState> fetchDiskState(boolean isForced) {
     return Futures.collectAll(
-            hosts.stream().map(host -> host.fetchDiskState(this::isGroupMoving)).toList())
+            hosts.stream().map(host -> host.fetchDiskState(this::isGroupMoving, isForced)).toList())
         .thenApplyAsync(
             states -> states.stream().reduce(DiskState.CURRENT, DiskState::getWorse),
             node.controlLoop());
@@ -80,19 +101,19 @@ final class DiskConfirmer {
     return placement != null && placement.phase() == BucketPlacement.Phase.MOVING;
   }
 
-  private CompletableFuture<Confirmation> confirmDisk(NodeStart request) {
+  private CompletableFuture<Confirmation> confirmDisk(NodeStart request, boolean isForced) {
     if (!request.equals(start)) {
       throw createRefusal("the node has restarted since the command began");
     }
     if (confirmed) {
       return completedFuture(new Confirmation(false));
     }
-    return fetchDiskState()
+    return fetchDiskState(isForced)
         .thenCompose(
             state ->
                 switch (state) {
                   case CURRENT -> completedFuture(new Confirmation(false));
-                  case UNPROVEN -> confirmReplicas();
+                  case UNPROVEN -> confirmReplicas(isForced);
                   case NEW ->
                       throw createRefusal(
                           "its recovering replicas started empty, and must hear from all of their members");
@@ -102,9 +123,12 @@ final class DiskConfirmer {
                 });
   }
 
-  private CompletableFuture<Confirmation> confirmReplicas() {
-    LOG.warn("An operator has confirmed that the disk of node {} is its original", start.nodeId());
-    return Futures.collectAll(hosts.stream().map(LoopHost::confirmDisk).toList())
+  private CompletableFuture<Confirmation> confirmReplicas(boolean isForced) {
+    LOG.warn(
+        "An operator has confirmed that the disk of node {} is its original (forced: {})",
+        start.nodeId(),
+        isForced);
+    return Futures.collectAll(hosts.stream().map(host -> host.confirmDisk(isForced)).toList())
         .thenApplyAsync(
             _ -> {
               confirmed = true;

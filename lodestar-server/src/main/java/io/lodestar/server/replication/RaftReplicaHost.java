@@ -191,6 +191,24 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public DiskState getOverriddenDiskState(LongPredicate isGroupMoving) {
+    return replicas.values().stream()
+        .map(
+            replica ->
+                replica.getRaft().canOverrideDataLoss()
+                    ? DiskState.UNPROVEN
+                    : replica.getRaft().getDiskState(isGroupMoving.test(replica.getGroupId())))
+        .reduce(DiskState.CURRENT, DiskState::getWorse);
+  }
+
+  @Override
+  public void overrideDataLoss() {
+    if (!closed) {
+      notifyReplicas(RaftReplica::overrideDataLoss);
+    }
+  }
+
+  @Override
   public void confirmDisk(Runnable onDurable) {
     if (!closed) {
       notifyReplicas(RaftReplica::confirmDisk);

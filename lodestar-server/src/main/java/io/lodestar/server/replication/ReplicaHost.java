@@ -61,6 +61,12 @@ public interface ReplicaHost {
   /** Returns the worst state among the open replicas, or data loss if the WAL showed any. */
   DiskState getDiskState(LongPredicate isGroupMoving);
 
+  /** Returns the worst state that the open replicas would have after {@link #overrideDataLoss}. */
+  DiskState getOverriddenDiskState(LongPredicate isGroupMoving);
+
+  /** Calls {@link RaftReplica#overrideDataLoss} on each replica. */
+  void overrideDataLoss();
+
   /** Calls {@link RaftReplica#confirmDisk} on each replica, and {@code onDurable} after a sync. */
   void confirmDisk(Runnable onDurable);
 

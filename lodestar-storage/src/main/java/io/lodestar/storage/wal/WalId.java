@@ -4,6 +4,7 @@ import io.lodestar.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,38 +13,45 @@ import org.slf4j.LoggerFactory;
  * that has lost data gets a new one. It is the name of an empty file, which needs no disk block.
  */
 record WalId(Disk disk, Path directory) {
-  static final long NONE = 0;
+  /** {@code pathHash} identifies the path of the WAL's last start, or is 0 if that is unknown. */
+  record Value(long id, int pathHash) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(WalId.class);
   private static final String SUFFIX = ".id";
 
-  /** Returns {@link #NONE} for a new WAL, or one of an earlier release. */
-  long readId() throws IOException {
-    return disk.listDirectory(directory).stream()
-        .filter(name -> name.matches("[0-9a-f]{16}\\" + SUFFIX))
-        .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, 0, 16))
-        .findFirst()
-        .orElse(NONE);
+  /** Returns null for a new WAL, or one of an earlier release. */
+  @Nullable Value readId() throws IOException {
+    String name = findFileName();
+    if (name == null) {
+      return null;
+    }
+    return new Value(
+        HexFormat.fromHexDigitsToLong(name, 0, 16),
+        HexFormat.fromHexDigits(name, 16, name.length() - SUFFIX.length()));
   }
 
-  /** Returns {@code newId}, or {@link #NONE} if a full disk has no room for the first file. */
-  long replaceId(long newId) throws IOException {
-    long oldId = readId();
-    if (oldId != NONE) {
-      disk.renameFile(resolveFile(oldId), resolveFile(newId));
+  /** Returns {@code value}, or null if a full disk has no room for the first file. */
+  @Nullable Value replaceId(Value value) throws IOException {
+    String oldName = findFileName();
+    Path file = directory.resolve("%016x%08x%s".formatted(value.id(), value.pathHash(), SUFFIX));
+    if (oldName != null) {
+      disk.renameFile(directory.resolve(oldName), file);
     } else {
       try {
-        disk.createFile(resolveFile(newId)).close();
+        disk.createFile(file).close();
       } catch (IOException e) {
-        LOG.warn("Cannot create {}", resolveFile(newId), e);
-        return NONE;
+        LOG.warn("Cannot create {}", file, e);
+        return null;
       }
     }
     disk.syncDirectory(directory);
-    return newId;
+    return value;
   }
 
-  private Path resolveFile(long id) {
-    return directory.resolve(HexFormat.of().toHexDigits(id) + SUFFIX);
+  private @Nullable String findFileName() throws IOException {
+    return disk.listDirectory(directory).stream()
+        .filter(name -> name.matches("[0-9a-f]{16}([0-9a-f]{8})?\\" + SUFFIX))
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -72,9 +72,8 @@ final class WalRecovery {
           damagedGroupIds);
     }
     witness.migrateLegacyFile(this::hasStartId);
-    long walId = segments.isEmpty() ? WalId.NONE : files.getWalId().readId();
+    WalId.Value walId = segments.isEmpty() ? null : files.getWalId().readId();
     Witness.State stateAtPath = witness.read();
-    // A trial run of a copy at another path leaves the original unproven, but not unusable.
     Witness.State ownState =
         stateAtPath != null && isConfirmedBy(stateAtPath)
             ? stateAtPath
@@ -102,8 +101,11 @@ final class WalRecovery {
     }
 
     boolean isReplacement = hasLostData || segments.isEmpty();
-    if (isReplacement || walId == WalId.NONE) {
-      walId = files.getWalId().replaceId(startId);
+    var newId =
+        new WalId.Value(
+            isReplacement || walId == null ? startId : walId.id(), witness.getPathHash());
+    if (!newId.equals(walId)) {
+      walId = files.getWalId().replaceId(newId);
     }
     Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement);
 

@@ -224,10 +224,30 @@ public final class Witness {
     starts.delete();
   }
 
-  /** Returns the last state of the WAL with {@code walId} at any path, or null if it is unknown. */
-  synchronized @Nullable State readStateById(long walId) throws IOException {
-    Witness copy = findCopyById(walId);
-    return copy == null ? null : copy.read();
+  int getPathHash() {
+    return Hashing.sha256()
+        .hashString(path.getFileName().toString(), StandardCharsets.UTF_8)
+        .asInt();
+  }
+
+  /**
+   * Returns the furthest state of the WAL with {@code walId} at the path of its last start and at
+   * this one, or null if it is unknown. A run at any other path may have been a trial of a copy,
+   * which leaves the original unproven, but must not make it unusable.
+   */
+  synchronized @Nullable State readStateById(WalId.@Nullable Value walId) throws IOException {
+    if (walId == null) {
+      return null;
+    }
+    State furthest = null;
+    for (int pathHash : List.of(walId.pathHash(), getPathHash())) {
+      Witness copy = findCopyById(new WalId.Value(walId.id(), pathHash));
+      State state = copy == null ? null : copy.read();
+      if (state != null && (furthest == null || state.position() > furthest.position())) {
+        furthest = state;
+      }
+    }
+    return furthest;
   }
 
   /**
@@ -236,16 +256,17 @@ public final class Witness {
    * @param isReplacement whether the WAL is empty or has lost data
    * @return the groups in which another WAL of the owner has taken part since this one did
    */
-  synchronized Set<Long> adoptWalId(long walId, boolean isReplacement) throws IOException {
+  synchronized Set<Long> adoptWalId(WalId.@Nullable Value walId, boolean isReplacement)
+      throws IOException {
     copyById = findCopyById(walId);
-    if (copyById == null || ownerFile == null) {
+    if (walId == null || copyById == null || ownerFile == null) {
       return Set.of();
     }
     Path listFile = ownerFile.resolveSibling(ownerFile.getFileName() + "-groups");
     if (!isReplacement && !disk.exists(listFile)) {
       return Set.of();
     }
-    var list = new ParticipationList(disk, listFile, walId);
+    var list = new ParticipationList(disk, listFile, walId.id());
     list.createFile();
     participation = list;
     return list.listGroupsOfOtherWals();
@@ -259,11 +280,13 @@ public final class Witness {
     }
   }
 
-  private @Nullable Witness findCopyById(long walId) {
-    return disabled || ownerFile == null || walId == WalId.NONE
+  private @Nullable Witness findCopyById(WalId.@Nullable Value walId) {
+    return disabled || ownerFile == null || walId == null
         ? null
         : new Witness(
-            disk, ownerFile.resolveSibling("%s-%016x".formatted(ownerFile.getFileName(), walId)));
+            disk,
+            ownerFile.resolveSibling(
+                "%s-%016x%08x".formatted(ownerFile.getFileName(), walId.id(), walId.pathHash())));
   }
 
   /** Returns null if the witness is absent or damaged. */

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WitnessTest {
   private static final UUID CLUSTER_ID = new UUID(1, 1);
@@ -177,6 +179,47 @@ class WitnessTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, /shm/data", "true, /shm/moved", "false, /shm/moved"})
+  void originalIsOnlyUnprovenAfterTrialOfItsCopy(boolean rebootsFirst, String finalPath)
+      throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    MemoryDisk original = fixture.disk.copy();
+    if (rebootsFirst) {
+      fixture.witnessDisk = new MemoryDisk();
+    }
+    openAtPath("/shm/copy");
+    fixture.wal.createGroup(1).recordParticipation();
+    markCurrent(fixture);
+
+    fixture.disk = original;
+    openAtPath(finalPath);
+
+    assertThat(fixture.wal.isCurrent()).isFalse();
+    assertThat(fixture.wal.hasLostData()).isFalse();
+    assertThat(fixture.wal.getOutdatedGroupIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, /shm/moved", "true, /shm/moved", "true, /shm/data", "true, /shm/third"})
+  void backupOfMovedWalHasLostData(boolean isTakenAfterMove, String restoredPath)
+      throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    MemoryDisk earlierBackup = fixture.disk.copy();
+    openAtPath("/shm/moved");
+    markCurrent(fixture);
+    MemoryDisk laterBackup = fixture.disk.copy();
+    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
+    fixture.sync();
+
+    fixture.disk = isTakenAfterMove ? laterBackup : earlierBackup;
+    openAtPath(restoredPath);
+
+    assertThat(fixture.wal.hasLostData()).isTrue();
+  }
+
   /** Appends to a copy of the WAL, and then opens the original again. */
   private void runOnCopy(Witness witness) throws IOException {
     openAtOriginalPath();
@@ -190,8 +233,11 @@ class WitnessTest {
   }
 
   private void openAtOriginalPath() throws IOException {
-    fixture.open(
-        new Witness(fixture.witnessDisk, Path.of("/shm/data")).withOwner(CLUSTER_ID, 1, 0));
+    openAtPath("/shm/data");
+  }
+
+  private void openAtPath(String path) throws IOException {
+    fixture.open(new Witness(fixture.witnessDisk, Path.of(path)).withOwner(CLUSTER_ID, 1, 0));
   }
 
   private static void openAsNode(WalFixture node, UUID clusterId, int nodeId) throws IOException {

@@ -1,0 +1,94 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.core.admin.DiskRpcs;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sole node's disk counts as old, because a copy of it has run at its path. */
+class TrialCopyScenarioTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 1, Map.of());
+  private final SimulatedNode node = cluster.getNode(1);
+  private final Workload workload = Workload.createOnHealthyCluster(cluster, 4, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedConfirmationRecoversTheOriginal(boolean rebootsFirst) {
+    startNode(runTrial());
+    if (rebootsFirst) {
+      node.cutPower(/* keepsWitness= */ false);
+      startNode(node.getDisk());
+    }
+    assertRefused(DiskRpcs.CONFIRM_DISK);
+
+    callConfirmation(DiskRpcs.FORCE_CONFIRM_DISK);
+
+    workload.writeToEveryBucket();
+    startNode(node.getDisk());
+    workload.verify();
+  }
+
+  @Test
+  void forcedConfirmationRefusesDiskThatLacksLogs() throws IOException {
+    MemoryDisk original = runTrial();
+    for (Path file : original.listAllFiles()) {
+      if (file.startsWith("/data/shard-0/wal")) {
+        original.deleteFile(file);
+      }
+    }
+    startNode(original);
+
+    assertRefused(DiskRpcs.FORCE_CONFIRM_DISK);
+  }
+
+  /** Returns the original disk. */
+  private MemoryDisk runTrial() {
+    workload.writeToEveryBucket();
+    simulation.runFor(Duration.ofSeconds(8));
+    node.kill();
+    MemoryDisk original = node.getDisk();
+    startNode(original.copy());
+    cluster.awaitHealthy();
+    return original;
+  }
+
+  private void startNode(MemoryDisk disk) {
+    node.replaceDisk(disk);
+    node.start();
+    simulation.runFor(Duration.ofSeconds(4));
+  }
+
+  private void assertRefused(RpcMethod<DiskRpcs.NodeStart, DiskRpcs.Confirmation> method) {
+    assertThatThrownBy(() -> callConfirmation(method))
+        .hasMessageContaining("old, empty or damaged");
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.findLeader(GroupIds.CONTROLLER)).isEmpty();
+  }
+
+  private void callConfirmation(RpcMethod<DiskRpcs.NodeStart, DiskRpcs.Confirmation> method) {
+    ClientContext context = getContext(workload.getAdminClient());
+    simulation.await(
+        "the confirmation ends",
+        SimulatedCluster.TIMEOUT,
+        context
+            .call(DiskRpcs.GET_NODE_START, new DiskRpcs.NodeReference(node.getId()))
+            .thenCompose(start -> context.call(method, start)));
+  }
+}
