@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** The last requests that the controller has applied, oldest first, to answer their retries. */
 final class CompletedRequests {
@@ -22,6 +23,12 @@ final class CompletedRequests {
 
   List<CompletedRequest> listRequests() {
     return List.copyOf(requests);
+  }
+
+  void removeLastIf(Predicate<CompletedRequest> condition) {
+    if (!requests.isEmpty() && condition.test(requests.getLast())) {
+      requests.removeLast();
+    }
   }
 
   void addRequest(CompletedRequest added) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.MetadataDelta;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.metadata.NodeInfo;
@@ -165,6 +166,9 @@ final class ControllerState {
     ClusterMetadata current;
     if (delta.baseVersion() == 0) {
       current = ClusterMetadata.fromDelta(delta);
+      if (previous != null) {
+        requests.removeLastIf(request -> isReverted(request, previous, current));
+      }
       // After a forced recovery, the log may lack any of the earlier changes.
       changeVersions = new ChangeVersions(current.version());
       snapshotDeltas = new DeltaCache();
@@ -186,6 +190,27 @@ final class ControllerState {
     ClusterMetadata before =
         previous != null ? previous : ClusterMetadata.createInitial(current.clusterId(), List.of());
     modules.values().forEach(module -> module.onMetadataChanged(before, current));
+  }
+
+  /**
+   * Returns whether {@code request} made the last edit of {@code previous}, and the metadata of a
+   * forced recovery may lack it. Its retry must then run again, instead of getting its result.
+   */
+  private boolean isReverted(
+      CompletedRequest request, ClusterMetadata previous, ClusterMetadata recovered) {
+    String subject = request.subject();
+    if (subject == null || !changeVersions.wasChangedAt(subject, previous.version())) {
+      return false;
+    }
+    if (request.table() == null) {
+      return !previous.nodes().equals(recovered.nodes());
+    }
+    TableMetadata edited = previous.tables().get(request.table().id());
+    TableMetadata adopted = recovered.tables().get(request.table().id());
+    return edited != null
+        && (adopted == null
+            || !adopted.info().equals(edited.info())
+            || adopted.isDropped() != edited.isDropped());
   }
 
   private ControllerModule getModule(String name) {
