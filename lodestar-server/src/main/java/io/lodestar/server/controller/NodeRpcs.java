@@ -53,6 +53,12 @@ public final class NodeRpcs {
   /** {@code delta} is the newest metadata that the sender found, if the receiver lacks it. */
   public record MarkLost(int nodeId, byte @Nullable [] delta) {}
 
+  /**
+   * Served by a bucket's shard. Succeeds if a majority confirms it as leader, also after a drop.
+   */
+  public static final RpcMethod<AdminRpcs.ProbeBucket, Empty> CONFIRM_LEADER =
+      RpcMethod.of("node.confirmLeader", AdminRpcs.ProbeBucket.class, Empty.class, Permission.NODE);
+
   /** Served from the moment a node listens. */
   public static final RpcMethod<ControllerRpcs.FetchMetadata, Description> DESCRIBE =
       RpcMethod.of(

@@ -61,6 +61,9 @@ final class PeerQuorumChecker {
   private CompletableFuture<List<Empty>> probeBuckets(ClusterMetadata metadata) {
     List<CompletableFuture<Empty>> probes = new ArrayList<>();
     for (TableMetadata table : metadata.tables().values()) {
+      if (table.drop() != null && table.drop().purge()) {
+        continue;
+      }
       for (int bucket = 0; bucket < table.info().bucketCount(); bucket++) {
         if (GroupIds.getShard(table.info().getGroupId(bucket), node.self().shardCount()) == endpoint
             && table.buckets().get(bucket).isHostedBy(node.self().id())) {
@@ -83,7 +86,7 @@ final class PeerQuorumChecker {
                 .call(
                     peer.address(),
                     GroupIds.getShard(request.groupId(), peer.shardCount()),
-                    AdminRpcs.PROBE_BUCKET,
+                    NodeRpcs.CONFIRM_LEADER,
                     request,
                     NodeRpcs.TIMEOUT_NANOS));
       }

@@ -141,9 +141,11 @@ final class StorageOpener {
             failure ->
                 CompletableFuture.failedFuture(
                     new IOException(
-                        "%s. The WAL is kept, because other nodes cannot replace it (%s). Start the nodes that are down, or repair the disk, and then start this node again"
+                        "%s. The WAL is kept, because other nodes cannot replace it (%s). Start the nodes that are down, or repair the disk, and then start this node again. If the error is permanent and a bucket has no other replica, move %s away to give up its replicas"
                             .formatted(
-                                cause.getMessage(), RpcException.from(failure).getMessage()))))
+                                cause.getMessage(),
+                                RpcException.from(failure).getMessage(),
+                                walConfig.directory()))))
         .thenCompose(_ -> cache.markRolledBack())
         .thenCompose(
             _ ->

@@ -19,6 +19,7 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.raft.Placement;
+import io.lodestar.raft.ReadListener;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.BucketContext;
 import io.lodestar.server.bucket.Changelog;
@@ -31,6 +32,7 @@ import io.lodestar.server.bucket.KeyStore;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.StallDetector;
+import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.RaftPlacements;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.TableWatermark;
@@ -106,6 +108,7 @@ public final class Shard {
     watermark = new TableWatermark(wal);
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
+    rpcServer.register(NodeRpcs.CONFIRM_LEADER, (request, _) -> confirmLeader(request));
     MemoryBudget memory = options.memory();
     stalls = new StallDetector(loop::getNanoTime);
     stallTimer = loop.schedule(StallDetector.TICK_NANOS, this::tickStallDetector);
@@ -316,9 +319,38 @@ public final class Shard {
     } else {
       bucket.getChangelog().confirmEndOffset(endOffset::complete);
     }
-    return endOffset.thenApply(
-        offset -> {
-          if (offset == Changelog.NOT_LEADER) {
+    return requireLeader(request, endOffset.thenApply(offset -> offset != Changelog.NOT_LEADER));
+  }
+
+  private CompletableFuture<Empty> confirmLeader(AdminRpcs.ProbeBucket request) {
+    Bucket bucket = buckets.get(request.groupId());
+    var confirmation = new CompletableFuture<Boolean>();
+    if (bucket == null || !bucket.getTable().uuid().equals(request.tableUuid())) {
+      confirmation.complete(false);
+    } else {
+      bucket
+          .getReplica()
+          .confirmLeadership(
+              new ReadListener() {
+                @Override
+                public void onConfirmed(long readIndex) {
+                  confirmation.complete(true);
+                }
+
+                @Override
+                public void onRefused() {
+                  confirmation.complete(false);
+                }
+              });
+    }
+    return requireLeader(request, confirmation);
+  }
+
+  private static CompletableFuture<Empty> requireLeader(
+      AdminRpcs.ProbeBucket request, CompletableFuture<Boolean> confirmation) {
+    return confirmation.thenApply(
+        isConfirmed -> {
+          if (!isConfirmed) {
             throw new RpcException(
                 RpcError.NOT_LEADER,
                 "this shard does not serve bucket " + GroupIds.format(request.groupId()));

@@ -24,7 +24,9 @@ public interface Disk {
   /** Durably creates {@code directory} and its missing parents. */
   void createDirectories(Path directory) throws IOException;
 
-  /** Atomically renames a file within its directory, replacing {@code target} if it exists. */
+  /**
+   * Atomically renames a file or directory within its parent, replacing a file at {@code target}.
+   */
   void renameFile(Path source, Path target) throws IOException;
 
   /** Deletes a file or an empty directory. Does nothing if it is absent. */

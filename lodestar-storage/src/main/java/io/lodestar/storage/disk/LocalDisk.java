@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.lodestar.core.security.PrivateFiles;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -85,6 +86,8 @@ public final class LocalDisk implements Disk {
   public List<String> listDirectory(Path directory) throws IOException {
     try (Stream<Path> children = Files.list(directory)) {
       return children.map(child -> child.getFileName().toString()).sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException(directory + ": " + e.getMessage(), e);
     }
   }
 

@@ -44,6 +44,7 @@ public final class MemoryDisk implements Disk {
   private final TreeMap<Path, MemoryInode> durableFiles = new TreeMap<>();
   private final TreeSet<Path> directories = new TreeSet<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+  private final TreeSet<Path> unreadablePaths = new TreeSet<>();
   private FaultInjector faultInjector = FaultInjector.NONE;
   private long capacityBytes = Long.MAX_VALUE;
 
@@ -52,6 +53,11 @@ public final class MemoryDisk implements Disk {
 
   public synchronized void setFaultInjector(FaultInjector faultInjector) {
     this.faultInjector = faultInjector;
+  }
+
+  /** Fails opening, listing and deleting {@code path}, until its directory is renamed. */
+  public synchronized void markUnreadable(Path path) {
+    unreadablePaths.add(path);
   }
 
   /** Fails the writes that would make the files larger than {@code capacityBytes} in total. */
@@ -123,6 +129,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public synchronized DiskFile openFile(Path file) throws IOException {
+    checkReadable(file);
     return new MemoryFile(file, getInode(file), bootCount);
   }
 
@@ -134,6 +141,7 @@ public final class MemoryDisk implements Disk {
   @Override
   public synchronized List<String> listDirectory(Path directory) throws IOException {
     checkDirectoryExists(directory);
+    checkReadable(directory);
     return Stream.concat(files.keySet().stream(), directories.stream())
         .filter(path -> directory.equals(path.getParent()))
         .map(path -> path.getFileName().toString())
@@ -151,6 +159,10 @@ public final class MemoryDisk implements Disk {
   @Override
   public synchronized void renameFile(Path source, Path target) throws IOException {
     faultInjector.beforeOperation(Operation.RENAME, source);
+    if (directories.remove(source)) {
+      renameDirectory(source, target);
+      return;
+    }
     MemoryInode inode = getInode(source);
     files.remove(source);
     files.put(target, inode);
@@ -165,6 +177,7 @@ public final class MemoryDisk implements Disk {
   @Override
   public synchronized void deleteFile(Path file) throws IOException {
     faultInjector.beforeOperation(Operation.DELETE, file);
+    checkReadable(file);
     if (files.remove(file) != null) {
       addChange(file, () -> durableFiles.remove(file));
     } else if (directories.contains(file)) {
@@ -190,6 +203,29 @@ public final class MemoryDisk implements Disk {
   @Override
   public synchronized long getFreeBytes(Path directory) {
     return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  /** Supports a directory without subdirectories, and is durable at once. */
+  private void renameDirectory(Path source, Path target) throws IOException {
+    syncDirectory(source);
+    directories.add(target);
+    unreadablePaths.removeIf(path -> path.startsWith(source));
+    for (Path file : listAllFiles()) {
+      if (file.startsWith(source)) {
+        Path renamed = target.resolve(file.getFileName());
+        MemoryInode inode = getInode(file);
+        files.remove(file);
+        durableFiles.remove(file);
+        files.put(renamed, inode);
+        durableFiles.put(renamed, inode);
+      }
+    }
+  }
+
+  private void checkReadable(Path path) throws IOException {
+    if (unreadablePaths.contains(path)) {
+      throw new IOException(path + ": Input/output error");
+    }
   }
 
   private void addChange(Path file, Runnable effect) {

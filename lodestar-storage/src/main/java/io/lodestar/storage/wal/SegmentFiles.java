@@ -7,6 +7,7 @@ import io.lodestar.storage.disk.FileDeleter;
 import io.lodestar.storage.disk.IoClass;
 import java.io.IOException;
 import java.io.SyncFailedException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,6 +40,10 @@ final class SegmentFiles {
   private static final double NO_SPARE_BACKLOG = 0.35;
 
   private static final byte[] ZEROS = new byte[DiskScheduler.REQUEST_LENGTH];
+
+  private interface Read<T> {
+    T run() throws IOException;
+  }
 
   private record IncompleteSpare(Path path, DiskFile file) {}
 
@@ -93,12 +98,16 @@ final class SegmentFiles {
       uncachedDisk = disk.withDirectIo();
     }
     List<Integer> sequences = new ArrayList<>();
-    for (String name : disk.listDirectory(directory)) {
+    for (String name : runRead(directory, () -> disk.listDirectory(directory))) {
       if (name.matches("[01]\\d{9}\\" + SEGMENT_SUFFIX)) {
         sequences.add(Integer.parseInt(name.substring(0, 10)));
       } else if (name.matches("[01]\\d{9}\\" + SPARE_SUFFIX)) {
         lastSpareId.set(Integer.parseInt(name.substring(0, 10)));
-        adoptSpare(directory.resolve(name));
+        try {
+          adoptSpare(directory.resolve(name));
+        } catch (IOException e) {
+          LOG.warn("Ignoring the spare file {}: {}", directory.resolve(name), e.toString());
+        }
       }
     }
     return sequences;
@@ -109,7 +118,12 @@ final class SegmentFiles {
   }
 
   DiskFile openSegment(int sequence) throws IOException {
-    return disk.openFile(getSegmentPath(sequence));
+    Path path = getSegmentPath(sequence);
+    return runRead(path, () -> disk.openFile(path));
+  }
+
+  long getSegmentSize(int sequence, DiskFile file) throws IOException {
+    return runRead(getSegmentPath(sequence), file::getSize);
   }
 
   /** Fills the start of {@code target} from {@code file}, the segment with {@code sequence}. */
@@ -118,16 +132,46 @@ final class SegmentFiles {
     try {
       file.read(offset, target, 0, length);
     } catch (IOException e) {
-      throw new UnreadableWalException(getSegmentPath(sequence), offset, e);
+      throw new UnreadableWalException(getSegmentPath(sequence), e);
+    }
+  }
+
+  /**
+   * A permission or the limit on open files is no fault of the WAL, and a new one would not help.
+   */
+  private static <T> T runRead(Path path, Read<T> read) throws IOException {
+    try {
+      return read.run();
+    } catch (IOException e) {
+      boolean isSetupError =
+          e instanceof AccessDeniedException
+              || String.valueOf(e.getMessage()).contains("Too many open files");
+      throw isSetupError ? e : new UnreadableWalException(path, e);
     }
   }
 
   /** Deletes the oldest first, so that an interruption leaves a WAL that recovery finds damaged. */
   void deleteSegments() throws IOException {
-    for (int sequence : scanDirectory()) {
-      disk.deleteFile(getSegmentPath(sequence));
-      syncDirectory();
+    try {
+      for (int sequence : scanDirectory()) {
+        disk.deleteFile(getSegmentPath(sequence));
+        syncDirectory();
+      }
+    } catch (IOException e) {
+      renameDirectory(e);
     }
+  }
+
+  /** A file with an unreadable inode can be neither deleted nor renamed, but its directory can. */
+  private void renameDirectory(IOException cause) throws IOException {
+    Path target;
+    int number = 0;
+    do {
+      target = directory.resolveSibling(directory.getFileName() + ".unreadable-" + ++number);
+    } while (disk.exists(target));
+    disk.renameFile(directory, target);
+    disk.syncDirectory(directory.resolveSibling(""));
+    LOG.warn("Renamed {} to {}, which can be deleted: {}", directory, target, cause.toString());
   }
 
   /** Durably creates a segment. Its header is synced before it gets its name. */

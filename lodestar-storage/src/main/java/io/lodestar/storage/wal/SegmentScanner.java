@@ -24,7 +24,7 @@ final class SegmentScanner {
     this.sequence = segment.header.sequence();
     this.file = segment.getFile();
     this.salt = segment.salt;
-    this.limit = (int) Math.min(maxLength, file.getSize());
+    this.limit = (int) Math.min(maxLength, files.getSegmentSize(sequence, file));
   }
 
   /** Moves to the next valid record, and returns false if there is none. */

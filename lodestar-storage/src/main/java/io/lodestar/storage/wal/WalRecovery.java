@@ -140,7 +140,7 @@ final class WalRecovery {
 
   private @Nullable SegmentHeader readHeader(int sequence) throws IOException {
     try (DiskFile file = files.openSegment(sequence)) {
-      if (file.getSize() < SegmentHeader.SIZE) {
+      if (files.getSegmentSize(sequence, file) < SegmentHeader.SIZE) {
         return null;
       }
       byte[] bytes = new byte[SegmentHeader.SIZE];
@@ -197,7 +197,7 @@ final class WalRecovery {
         tailEnd = scanner.getEndOffset();
       }
     }
-    rewriteRange(segment.getFile(), lastFlushStart, tailEnd);
+    rewriteRange(segment, lastFlushStart, tailEnd);
     return tailEnd;
   }
 
@@ -205,9 +205,10 @@ final class WalRecovery {
    * Makes the last flush durable. An fsync alone would not: after a failed one, the kernel keeps
    * the unwritten pages in its cache and marks them clean.
    */
-  private static void rewriteRange(DiskFile file, int start, int end) throws IOException {
+  private void rewriteRange(WalSegment segment, int start, int end) throws IOException {
+    DiskFile file = segment.getFile();
     byte[] content = new byte[end - start];
-    file.read(start, content, 0, content.length);
+    files.readSegment(segment.header.sequence(), file, start, content, content.length);
     file.write(start, content, 0, content.length);
     SegmentFiles.syncFile(file);
   }

@@ -2,6 +2,8 @@ package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.client.Admin;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,68 @@ class UnreadableWalScenarioTest {
 
     restartWithReadErrors(cluster.getNode(1), directory);
 
+    assertFirstNodeRecovers(workload);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/data/shard-0/wal/0000000001.wal",
+        "/data/shard-0/wal",
+        "/data/controller/0000000001.wal"
+      })
+  void nodeRebuildsWalThatCannotBeOpenedOrDeleted(String path) {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 4, 3);
+    workload.writeToEveryBucket();
+    SimulatedNode node = cluster.getNode(1);
+    node.kill();
+    node.setHaltAllowed(true);
+
+    node.getDisk().markUnreadable(Path.of(path));
+    node.start();
+
+    assertFirstNodeRecovers(workload);
+  }
+
+  @Test
+  void unreadableSpareFileDoesNotBlockSoleReplicas() throws IOException {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 6, 1);
+    workload.writeToEveryBucket();
+    SimulatedNode node = cluster.getNode(1);
+    node.kill();
+    Path spare = Path.of("/data/shard-0/wal/0000000099.spare");
+    node.getDisk().createFile(spare).close();
+
+    node.getDisk().markUnreadable(spare);
+    node.start();
+
+    workload.verify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false, true", "1, true, true", "1, false, false"})
+  void incompleteDropBlocksTheStartOnlyIfItNeedsTheWal(
+      int replicaCount, boolean purges, boolean isStartExpected) {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 6, replicaCount);
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    workload.writeToEveryBucket();
+    SimulatedNode node = cluster.getNode(1);
+    node.kill();
+    Admin admin = workload.getAdminClient().getAdmin();
+    String name = workload.getTable().name();
+    var _ = purges ? admin.dropAndPurgeTableAsync(name) : admin.dropTableAsync(name);
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(cluster.getNode(2).findMetadata().orElseThrow().tables().values())
+        .singleElement()
+        .matches(TableMetadata::isDropped);
+
+    restartWithReadErrors(node, "/data/shard-");
+
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(node.isRunning()).isEqualTo(isStartExpected);
+  }
+
+  private void assertFirstNodeRecovers(Workload workload) {
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(cluster.getNode(1).isRunning()).isTrue();
     cluster.awaitHealthy();
