@@ -12,6 +12,9 @@ But a temporary error on a majority then [discarded intact replicas](bug-tempora
 **Fix.** After a read error, the node reads the metadata linearizably, and asks for a leader of each of that WAL's buckets that a majority confirms (`PeerQuorumChecker`). Such a leader has every committed entry.
 Only if all have one does it delete the WAL and rebuild its replicas. Otherwise it changes nothing, and exits after 10 s with the file's name.
 
+**Second find.** Another tester showed that `EIO` from opening a segment still blocked the start. Opening, sizing and listing now count as reads, unless a permission or the limit on open files is the cause, and an unreadable spare file is ignored.
+If the segments cannot be deleted either, their directory is renamed. The leader of a dropped table's bucket now confirms itself too, and a purged table needs none. Six more cases of the test failed before.
+
 **Test.** `UnreadableWalScenarioTest`, which replaces an expected failure of the WAL alone, since a WAL cannot decide this.
 
-**Cost.** One failed read, even a temporary one, rebuilds all replicas of a shard. A WAL with a sole replica, or of a table whose drop is incomplete, still keeps the node from starting.
+**Cost.** One failed read, even a temporary one, rebuilds all replicas of a shard. A WAL with a sole replica keeps the node from starting, since the error may be temporary and no other copy exists; the message says how to give it up.
