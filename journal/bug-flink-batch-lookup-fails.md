@@ -6,4 +6,4 @@ Status: open.
 - **Trigger:** A Flink batch lookup join lies between broadcast joins or scalar subqueries.
 - **Symptom:** `NullPointerException`.
 - **Cause:** Not examined yet. Build 4e0750cc has it too.
-- **Test:** None yet.
+- **Test:** `UnsafeOptionsIT.batchLookupJoinRunsBetweenBroadcastJoins`.

@@ -6,4 +6,4 @@ Status: open.
 - **Trigger:** A Flink query filters a changelog with `NOW()` or `RAND()` (suspected).
 - **Symptom:** Updated or deleted rows can stay in the result.
 - **Cause:** The filter can reject the retraction of a row that it accepted.
-- **Test:** None yet.
+- **Test:** `UnsafeOptionsIT.nondeterministicFilterDeletesRowsThatLeaveTheTable`.

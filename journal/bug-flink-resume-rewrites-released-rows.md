@@ -6,4 +6,4 @@ Status: open.
 - **Trigger:** Another writer changes rows between a Flink job's stop-with-savepoint and its resumption.
 - **Symptom:** The job's last checkpoint interval overwrites them.
 - **Cause:** `CheckpointBuffer` releases its rows after the snapshot, so the savepoint still holds them.
-- **Test:** None yet.
+- **Test:** `SinkRecoveryIT.resumedJobKeepsUpdateThatFollowedItsStop`.

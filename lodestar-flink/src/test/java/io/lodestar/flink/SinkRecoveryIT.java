@@ -17,6 +17,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.protocol.WriterToken;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
@@ -424,6 +425,19 @@ class SinkRecoveryIT {
       upsertRows(table, rows);
     }
     return job;
+  }
+
+  @Test
+  @ExpectedFailure(bug = "flink-resume-rewrites-released-rows", symptom = "the other writer's row")
+  void resumedJobKeepsUpdateThatFollowedItsStop() {
+    orders.upsertRow(createRow(0, 1));
+    Map<String, String> settings =
+        runJoinUntilStopReleases(createRows(0, 1, 1), MANUAL_CHECKPOINTS);
+    cluster.client.openTable(sink).upsertRow(createRow(0, 7));
+
+    var unused = runJoinAndStop(settings);
+
+    assertThat(cluster.scanRows(sink)).as("the other writer's row").containsOnly(createRow(0, 7));
   }
 
   @Test

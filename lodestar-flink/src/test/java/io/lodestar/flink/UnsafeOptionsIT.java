@@ -237,6 +237,134 @@ class UnsafeOptionsIT {
         .containsExactlyInAnyOrder(existing, LAST_ROW);
   }
 
+  /** Each order stays with a probability of 1/4. */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-nondeterministic-filter-loses-retractions",
+      symptom = "the remaining orders")
+  void nondeterministicFilterDeletesRowsThatLeaveTheTable() {
+    JobID job = startJob("SELECT id, sku FROM orders WHERE id < 100 OR RAND() < 0.5");
+
+    for (int id = 100; id < 200; id++) {
+      orders.upsertRow(createRow(id, 1));
+      orders.deleteRow(Row.of("id", id));
+    }
+
+    assertThat(drainJob(job)).as("the remaining orders").containsOnly(FIRST_ROW, LAST_ROW);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "flink-full-join-from-latest-omits-deletes", symptom = STALE_ROW)
+  void fullJoinFromLatestDeletesOlderRow() {
+    sink.upsertRow(FIRST_ROW);
+    products.deleteRow(Row.of("id", 1));
+    products.deleteRow(Row.of("id", 9));
+    JobID job =
+        submitStatement(
+            formatInsert(
+                "SELECT COALESCE(o.id, p.id), o.sku"
+                    + FROM_LATEST
+                    + " o FULL JOIN products p ON p.id = o.id"),
+            Map.of(
+                "parallelism.default",
+                "1",
+                "table.exec.sink.upsert-materialize",
+                "NONE",
+                "table.exec.sink.require-on-conflict",
+                "false"));
+    flink.waitUntilRunning(job);
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-metadata-check-fails-correct-jobs",
+      symptom = "depends on the metadata")
+  void lowerBoundOnYearOfTimestampDeletesRow() {
+    JobID job =
+        startJob(
+            "SELECT id, sku FROM timed_changes WHERE YEAR(changed_at) >= 2001 ON CONFLICT DO DEDUPLICATE");
+    waitForSinkRow(1);
+
+    orders.deleteRow(Row.of("id", 1));
+
+    Polling.waitUntil(
+        "the job has ended or deleted id 1",
+        TIMEOUT,
+        () -> flink.hasEnded(job) || sink.lookupRow(Row.of("id", 1)).isEmpty());
+    flink.waitUntilRunning(job);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-savepoints-refused",
+      symptom = "Cannot map checkpoint/savepoint state")
+  void sinkWithoutBufferingResumesSavepointWithDetailedOperatorNames() {
+    String statement =
+        formatInsert("/*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders");
+    String option = "table.exec.simplify-operator-name-enabled";
+    String savepoint =
+        flink.stopWithSavepoint(
+            submitStatement(statement, Map.of("parallelism.default", "1", option, "false")), false);
+
+    JobID job =
+        submitStatement(
+            statement,
+            Map.of(
+                "parallelism.default",
+                "1",
+                option,
+                "false",
+                "execution.state-recovery.path",
+                savepoint));
+
+    flink.waitUntilRunning(job);
+    assertThat(drainJob(job)).containsOnly(FIRST_ROW, LAST_ROW);
+  }
+
+  /** Rows move in both directions, so either order of the branches has an overtaken retraction. */
+  @Test
+  @ExpectedFailure(bug = "flink-union-rows-still-deletes-moved-row", symptom = "the moved rows")
+  void olderRowsThatMoveBetweenStatementsWithEqualValuesStay() {
+    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
+    ids.forEach(id -> orders.upsertRow(createRow(id, 9 + id % 2 * 10)));
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+                .formatted(
+                    formatInsert("SELECT id, sku - 10" + FROM_LATEST + " WHERE sku >= 10"),
+                    formatInsert("SELECT id, sku" + FROM_LATEST + " WHERE sku < 10")),
+            Map.of("parallelism.default", "1"));
+
+    ids.forEach(id -> orders.upsertRow(createRow(id, 19 - id % 2 * 10)));
+
+    assertThat(drainJob(job))
+        .as("the moved rows")
+        .containsAll(ids.stream().map(id -> createRow(id, 9)).toList());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "flink-batch-lookup-fails", symptom = "YieldingOperatorFactory")
+  void batchLookupJoinRunsBetweenBroadcastJoins() {
+    String query =
+        """
+        SELECT /*+ BROADCAST(e) */ x.id, x.total + l.sku + e.sku FROM (
+          SELECT /*+ BROADCAST(b) */ o.id, o.sku, o.sku + b.sku total, PROCTIME() pt
+          FROM changes o JOIN products b ON b.id = o.sku) x
+        JOIN products FOR SYSTEM_TIME AS OF x.pt l ON l.id = x.sku
+        JOIN products e ON e.id = l.sku""";
+
+    flink.waitUntilFinished(
+        submitStatement(
+            formatInsert(query),
+            Map.of("execution.runtime-mode", "batch", "restart-strategy.type", "none")));
+
+    assertThat(cluster.scanRows(sink.getInfo().name())).containsOnly(createRow(1, 4));
+  }
+
   private JobID startJob(String query) {
     return submitStatement(formatInsert(query), Map.of("parallelism.default", "1"));
   }
