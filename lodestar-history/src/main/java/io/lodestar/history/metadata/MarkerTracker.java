@@ -21,7 +21,12 @@ public final class MarkerTracker {
 
   private static final long MAX_RECENT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private record Observation(@Nullable Marker marker, long listedAtNanos, long probedAtNanos) {}
+  /** A probe stops below a marker that the store has lost, so a listing follows after this time. */
+  private static final long MAX_UNCHANGED_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** {@code confirmedAtNanos} is the time of the last listing, or of the last new marker. */
+  private record Observation(
+      @Nullable Marker marker, long listedAtNanos, long probedAtNanos, long confirmedAtNanos) {}
 
   private final HistoryStore store;
   private final LongSupplier nanoClock;
@@ -47,6 +52,7 @@ public final class MarkerTracker {
     Marker marker = previous == null ? null : previous.marker();
     long knownSequence = marker == null ? 0 : marker.sequence();
     long listedAtNanos;
+    long confirmedAtNanos = now;
     long sequence;
     if (previous == null || now - previous.listedAtNanos() >= listingIntervalNanos) {
       listedAtNanos = now;
@@ -57,9 +63,15 @@ public final class MarkerTracker {
           table.probeLatestSequence(
               knownSequence,
               Math.ceilDiv(now - previous.probedAtNanos(), EXPECTED_COMMIT_INTERVAL_NANOS));
-      // A leader with a shorter plan lifetime may have collected the next marker, and this one.
-      if (sequence == knownSequence && (sequence == 0 || !table.hasMarker(sequence))) {
-        sequence = table.findLatestSequence();
+      if (sequence == knownSequence) {
+        // A leader with a shorter plan lifetime may have collected the next marker, and this one.
+        if (sequence == 0
+            || now - previous.confirmedAtNanos() >= MAX_UNCHANGED_NANOS
+            || !table.hasMarker(sequence)) {
+          sequence = table.findLatestSequence();
+        } else {
+          confirmedAtNanos = previous.confirmedAtNanos();
+        }
       }
     }
     if (sequence > knownSequence) {
@@ -69,7 +81,7 @@ public final class MarkerTracker {
       }
       marker = newer;
     }
-    observations.put(tableUuid, new Observation(marker, listedAtNanos, now));
+    observations.put(tableUuid, new Observation(marker, listedAtNanos, now, confirmedAtNanos));
     return marker;
   }
 

@@ -62,6 +62,21 @@ class MarkerTrackerTest {
   }
 
   @Test
+  void findsMarkersAboveLostOnesWithinOneMinute() {
+    var longTracker = new MarkerTracker(store, () -> nowNanos, Duration.ofHours(1));
+    writeMarkers(1, 3);
+    assertThat(longTracker.findMarker(TABLE).sequence()).isEqualTo(3);
+    writeMarkers(6, 7);
+
+    for (int second = 0; second < 60; second++) {
+      longTracker.findMarker(TABLE);
+      nowNanos += Duration.ofSeconds(1).toNanos();
+    }
+
+    assertThat(longTracker.findMarker(TABLE).sequence()).isEqualTo(7);
+  }
+
+  @Test
   void ignoresAnUnfinishedMarker() {
     writeMarkers(1, 2);
     store
