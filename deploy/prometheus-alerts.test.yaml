@@ -10,6 +10,7 @@ tests:
       - {series: lodestar_controller_leader, values: 1x20 0x20}
       - {series: lodestar_nodes_down, values: 0x20 1x20}
       - {series: 'lodestar_problem{table="stock",kind="history_lag"}', values: _x21 1x20}
+      - {series: 'lodestar_problem{table="stock",kind="history_damaged"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="blob_store_down"}', values: 0x20 1x20}
       - {series: 'lodestar_problem{table="stock",kind="writes_stalled"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="disk_stalled"}', values: _x21 1x20}
@@ -42,6 +43,7 @@ tests:
           - {labels: '{alertname="LodestarNodesDown"}', value: 1}
           - {labels: '{alertname="LodestarBlobStoreDown"}', value: 1}
           - {labels: '{alertname="LodestarHistoryLag"}', value: 1}
+          - {labels: '{alertname="LodestarHistoryDamaged"}', value: 1}
           - {labels: '{alertname="LodestarRestoreFailing"}', value: 1}
           - {labels: '{alertname="LodestarRecoveringReplicaWaits"}', value: 1}
           - {labels: '{alertname="LodestarClockWrong"}', value: 1}

@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "The history of table {{ $labels.table }} is more than three tiering intervals behind."
 
+      - alert: LodestarHistoryDamaged
+        expr: max by (table) (lodestar_problem{kind="history_damaged"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A file in the history of table {{ $labels.table }} is lost; 'lodestar audit' names it."
+
       - alert: LodestarRestoreFailing
         expr: max by (table) (lodestar_problem{kind="restore_failing"}) > 0
         for: 5m

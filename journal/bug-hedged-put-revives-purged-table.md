@@ -8,7 +8,7 @@ Found by an independent tester (a model) of the operator's tools.
 
 **Cause.** The absence of markers was the store's only record of a purge.
 
-**Fix.** A purge also writes `purges/UUID`, which stays until the files are deleted. Filtering by the controller's list of purged tables would leave other clusters to restore the old state.
+**Fix.** A purge also writes `clusters/purges/UUID`, which stays until the files are deleted. Filtering by the controller's list of purged tables would leave other clusters to restore the old state.
 A failure to write that object is only logged, so that a purge can free a full store.
 
 **Test.** `ExternalRestoreScenarioTest.markerThatArrivesAfterThePurgeRevivesNoTable` failed before the fix. The reproduction passes.

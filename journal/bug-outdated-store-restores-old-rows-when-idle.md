@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** The cluster had had no commit since the copy was made, so the copy counted as current.
 - **Fix:** A restore advances the generation before it looks for its source.
 - **Test:** `ExternalRestoreScenarioTest.restoreIgnoresCopyOfStoreThatLacksNewestCommits`.
-- **Cost:** A new restore is refused after ten failed attempts to write to the store.
+- **Cost:** A restore of another cluster's table [starts only on a writable store](bug-unwritable-store-refuses-restore.md).

@@ -61,7 +61,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Refusals that the checkers tolerate; the seed of `NetworkPriorityTest` | Not examined yet |
 | **Contradictions between documents** | |
 | The lag bound has conditions | Fixed for [lack of CPU](bug-controller-elections-stall-history.md) and [a sole replica](bug-sole-replica-is-not-tiered.md); open for [the controller's majority](bug-controller-outage-stalls-history.md) |
-| `tiering.interval` can exceed the lag bound | True, and unchanged: an interval above four minutes is an explicit request for a longer lag, and a maximum would keep existing configurations from starting. P4 now names the setting. |
+| `tiering.interval` can exceed the lag bound | [Fixed](bug-long-tiering-interval-exceeds-lag.md) |
 | "Never stale", and leases | [Fixed](bug-lease-with-stopped-clock.md) |
 | "Never lost", and its exceptions | Open for [restored disks](bug-restored-disks-lose-writes.md) and [declared losses](bug-declared-loss-drops-writes.md); [fixed](bug-foreign-restore-loses-history.md) for borrowed history |
 | "Once however often it is retried", and repetitions that do not renew a key | [Fixed](bug-refused-repetition-applies-twice.md) for refused ones; [open](bug-unreached-repetition-applies-twice.md) for undelivered ones |
@@ -97,6 +97,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | An index snapshot's copy of unflushed rows is outside the memory budget | [Fixed](bug-snapshot-copy-outside-budget.md) |
 | A named reader accepts a commit beyond its bucket's end | Not changed: a commit goes to the controller, which does not know the end offsets |
 | `createTable` answers `UNAVAILABLE` after it has created the table | [Fixed](bug-created-table-reported-unavailable.md) |
+| The repair of a lost head revives expired changes | Breaks no promise: retention is a minimum, and the substitute has all files of those changes and its own `earliest_offset`. They expire again, as `metadataIsRepairedAfterExpiry` shows. |
 | No failure handler in a stream of history | [Fixed](bug-cold-stream-hangs-after-error.md) |
 | No failure handler in the continuous audit | It now logs a failure and continues. No input that causes one is known, so there is no test. |
 | The creation of a restored table releases its pins early | [Fixed](bug-creation-releases-pins-early.md) |

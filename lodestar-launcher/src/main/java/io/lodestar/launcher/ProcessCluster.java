@@ -68,6 +68,7 @@ public final class ProcessCluster implements AutoCloseable {
             List.of(
                 "-Xmx768m",
                 "-ea:io.lodestar...",
+                "-D" + Settings.UNCAPPED_TIERING_PROPERTY + "=true",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=2"));

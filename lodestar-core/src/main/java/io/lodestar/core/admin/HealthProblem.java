@@ -19,6 +19,7 @@ public record HealthProblem(Kind kind, String message, List<String> tables) {
     WRITES_STALLED(ClusterHealth.UNAVAILABLE),
     NO_CONTROLLER(ClusterHealth.DEGRADED),
     BLOB_STORE_DOWN(ClusterHealth.DEGRADED),
+    HISTORY_DAMAGED(ClusterHealth.DEGRADED),
     HISTORY_LAG(ClusterHealth.DEGRADED),
     RESTORE_FAILING(ClusterHealth.DEGRADED),
     UNDER_REPLICATED(ClusterHealth.DEGRADED),

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Derives the bases and earliest offsets of a commit from its parent's. */
 final class BaseEditor {
@@ -125,7 +124,7 @@ final class BaseEditor {
     writePages(edits, true);
   }
 
-  /** A bucket whose bases are dropped is due for a new one at once. */
+  /** A bucket of a lost page is due for a new base at once, if it has later changes. */
   void repairPages(HistoryUpdate.RepairMetadata repair) {
     SortedMap<Integer, List<Base>> edits = new TreeMap<>();
     pages.forEach(
@@ -144,10 +143,9 @@ final class BaseEditor {
               }
             }
           } else if (repair.damagedNames().contains(page.name())
-              || Stream.of(page.manifest(), page.allBasesManifest())
-                  .anyMatch(
-                      manifest ->
-                          manifest != null && repair.damagedNames().contains(manifest.name()))) {
+              || page.listManifests().stream()
+                  .map(Manifest::name)
+                  .anyMatch(repair.damagedNames()::contains)) {
             edits.put(firstBucket, readBases(firstBucket));
           }
         });

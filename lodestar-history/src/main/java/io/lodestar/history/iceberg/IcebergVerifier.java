@@ -36,7 +36,7 @@ import org.apache.iceberg.TableMetadataParser;
  */
 public record IcebergVerifier(TableStore store) {
   /** A data file of a manifest, by its name in a range index. */
-  public record ListedFile(String name, long length, long sequence) {}
+  public record ListedFile(String name, long length, long sequence, List<Number> partition) {}
 
   private interface Parser<T> {
     T parse(byte[] bytes) throws IOException;
@@ -46,8 +46,22 @@ public record IcebergVerifier(TableStore store) {
 
   public List<ListedFile> listFiles(Manifest manifest) {
     return readEntries(manifest).stream()
-        .map(entry -> new ListedFile(entry.name(), entry.length(), entry.sequence()))
+        .map(
+            entry ->
+                new ListedFile(entry.name(), entry.length(), entry.sequence(), entry.partition()))
         .toList();
+  }
+
+  /** Returns whether {@code manifest} names a file outside the store's current location. */
+  boolean hasOtherLocation(Manifest manifest) {
+    return readRecords(
+            manifest.name(),
+            entry -> {
+              String location =
+                  ((GenericRecord) entry.get("data_file")).get("file_path").toString();
+              return location.equals(store.getLocation(parseName(location)));
+            })
+        .contains(false);
   }
 
   public void verifyChangelogManifest(Manifest manifest, List<ChangelogFile> files) {

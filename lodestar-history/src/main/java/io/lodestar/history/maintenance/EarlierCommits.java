@@ -7,7 +7,6 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.PartialHeads;
 import io.lodestar.history.metadata.TableStore;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,39 +43,17 @@ public final class EarlierCommits {
         .findFirst();
   }
 
-  /**
-   * Returns the bases of page {@code pageNumber} of {@code head} that cannot be recomputed: those
-   * at the earliest offsets. Returns nothing unless all of them are found.
-   */
-  public Optional<List<Base>> findEarliestBases(Head head, int pageNumber) {
-    long[] earliestOffsets = head.earliestOffsets();
-    long expectedCount =
-        Arrays.stream(earliestOffsets)
-            .skip((long) pageNumber * BasePage.BUCKET_COUNT)
-            .limit(BasePage.BUCKET_COUNT)
-            .filter(offset -> offset > 0)
-            .count();
-    if (expectedCount == 0) {
-      return Optional.of(List.of());
-    }
+  /** Returns the intact versions of base page {@code pageNumber}, newest first. Lazy. */
+  Stream<BasePage> streamBasePages(int pageNumber) {
     return streamCommits()
         .flatMap(
             commit ->
                 DamagedObjects.readIfIntact(
                     store, () -> store.readBasePage(commit.head(), pageNumber))
-                    .stream())
-        .map(
-            page ->
-                page.bases().stream()
-                    .filter(
-                        base ->
-                            base.endOffset() == earliestOffsets[base.bucket()] && hasOwnFiles(base))
-                    .toList())
-        .filter(bases -> bases.size() == expectedCount)
-        .findFirst();
+                    .stream());
   }
 
-  private boolean hasOwnFiles(Base base) {
+  boolean hasOwnFiles(Base base) {
     return base.countBorrowedBytes() == 0
         && base.files().stream().allMatch(file -> hasObject(file.name()));
   }

@@ -1,6 +1,7 @@
 package io.lodestar.history.metadata;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,12 @@ public record BasePage(List<Base> bases) {
       String name,
       @Nullable Manifest manifest,
       @Nullable Manifest allBasesManifest,
-      long borrowedByteCount) {}
+      long borrowedByteCount) {
+    public List<Manifest> listManifests() {
+      return Stream.concat(Stream.ofNullable(manifest), Stream.ofNullable(allBasesManifest))
+          .toList();
+    }
+  }
 
   /** Returns the number of the page that holds {@code bucket}. */
   public static int getPageNumber(int bucket) {

@@ -88,12 +88,7 @@ public record Head(
     }
     for (BasePage.Reference page : basePages.values()) {
       names.add(page.name());
-      if (page.manifest() != null) {
-        names.add(page.manifest().name());
-      }
-      if (page.allBasesManifest() != null) {
-        names.add(page.allBasesManifest().name());
-      }
+      page.listManifests().forEach(manifest -> names.add(manifest.name()));
     }
     return names;
   }

@@ -153,9 +153,12 @@ public final class HistoryStore {
     blobs.delete(List.of(getTombstoneName(tableUuid)));
   }
 
-  /** It is outside the directories that a backup copies. */
+  /**
+   * It is outside the directories that a backup copies, but under a prefix that S3 policies for
+   * earlier releases allow.
+   */
   private static String getTombstoneName(UUID tableUuid) {
-    return "purges/" + tableUuid;
+    return "clusters/purges/" + tableUuid;
   }
 
   private static String getNameObject(String tableName, UUID tableUuid) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * The syntax and the valid range of a setting's value.
@@ -73,6 +74,11 @@ public record SettingType<T>(String name, Function<String, T> parser) {
           checkArgument(constants.containsKey(text), "expected %s", choices);
           return requireNonNull(constants.get(text));
         });
+  }
+
+  /** Returns this type with {@code mapper} applied to each parsed value. */
+  SettingType<T> withMapper(UnaryOperator<T> mapper) {
+    return new SettingType<>(name, parser.andThen(mapper));
   }
 
   /** Returns a type that also accepts the empty text, for "not set". */

@@ -5,6 +5,7 @@ import static io.lodestar.server.config.SettingType.ofDuration;
 import static io.lodestar.server.config.SettingType.ofInteger;
 import static io.lodestar.server.config.SettingType.ofSize;
 
+import com.google.common.collect.Comparators;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
@@ -342,12 +343,15 @@ public final class Settings {
           "Where history is stored: `s3://BUCKET/PREFIX`, or a directory that all nodes and"
               + " clients share.");
 
+  /** The system property with which a test keeps changes untiered for any time. */
+  public static final String UNCAPPED_TIERING_PROPERTY = "lodestar.test.uncappedTieringInterval";
+
   public static final Setting<Duration> TIERING_INTERVAL =
       define(
           "tiering.interval",
-          ofDuration("10ms"),
+          ofDuration("10ms").withMapper(Settings::capTieringInterval),
           "30s",
-          "The longest time for which committed changes wait to be written to the blob store.");
+          "The longest time for which committed changes wait to be written to the blob store. At most 90 s is used, which keeps the lag of history within five minutes.");
 
   public static final Setting<Long> TIERING_SIZE =
       define(
@@ -466,5 +470,12 @@ public final class Settings {
   private static <T> Setting<T> register(Setting<T> setting) {
     checkState(ALL.put(setting.name(), setting) == null, "'%s' is defined twice", setting.name());
     return setting;
+  }
+
+  /** The health reports a lag of three intervals plus 10 s, which must be below five minutes. */
+  private static Duration capTieringInterval(Duration interval) {
+    return Boolean.getBoolean(UNCAPPED_TIERING_PROPERTY)
+        ? interval
+        : Comparators.min(interval, Duration.ofSeconds(90));
   }
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Verifies and repairs the bases of one table, one task at a time, on the controller's leader. */
 final class BaseRepairer {
@@ -30,6 +31,7 @@ final class BaseRepairer {
   private final TablePublisher publisher;
   private final TaskDispatcher dispatcher;
   private final Multiset<Long> jobStamps;
+  private final Consumer<LostObject> onRepairFailure;
   private final Backoff backoff;
   private final LinkedHashSet<BaseId> queue = new LinkedHashSet<>();
   private boolean busy;
@@ -41,7 +43,9 @@ final class BaseRepairer {
       LeaderContext context,
       TablePublisher publisher,
       TaskDispatcher dispatcher,
-      Multiset<Long> jobStamps) {
+      Multiset<Long> jobStamps,
+      Consumer<LostObject> onRepairFailure) {
+    this.onRepairFailure = onRepairFailure;
     this.publisher = publisher;
     this.dispatcher = dispatcher;
     this.jobStamps = jobStamps;
@@ -75,6 +79,9 @@ final class BaseRepairer {
             (_, failure) -> {
               busy = false;
               queue.remove(base);
+              if (failure != null) {
+                onRepairFailure.accept(new LostObject.BaseFiles(base.bucket(), base.endOffset()));
+              }
               backoff.recordOutcome(failure);
             });
   }

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,7 @@ final class ChangelogRepairer {
   private final TablePublisher publisher;
   private final TaskDispatcher dispatcher;
   private final Multiset<Long> jobStamps;
+  private final Consumer<LostObject> onRepairFailure;
   private final ArrayDeque<Job> queue = new ArrayDeque<>();
 
   /** The files whose repair is queued, or not committed yet. */
@@ -75,7 +77,9 @@ final class ChangelogRepairer {
       LeaderContext context,
       TablePublisher publisher,
       TaskDispatcher dispatcher,
-      Multiset<Long> jobStamps) {
+      Multiset<Long> jobStamps,
+      Consumer<LostObject> onRepairFailure) {
+    this.onRepairFailure = onRepairFailure;
     this.dispatcher = dispatcher;
     this.context = context;
     this.publisher = publisher;
@@ -151,6 +155,7 @@ final class ChangelogRepairer {
                     "Cannot repair {}: {}",
                     store.getLocation(name),
                     RpcException.from(failure).getMessage());
+                onRepairFailure.accept(new LostObject.Changelog(name));
                 if (job.verifiesLaterFiles()) {
                   minUnrepairedStamp = Math.min(minUnrepairedStamp, ObjectNames.parseStamp(name));
                 }

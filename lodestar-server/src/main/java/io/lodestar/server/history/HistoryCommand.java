@@ -2,9 +2,11 @@ package io.lodestar.server.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Marker;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,11 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryCommand.RetainTable.class, name = "retain"),
   @JsonSubTypes.Type(value = HistoryCommand.PurgeTable.class, name = "purge"),
   @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget"),
+  @JsonSubTypes.Type(value = HistoryCommand.RecordLostObjects.class, name = "lostObjects"),
+  @JsonSubTypes.Type(value = HistoryCommand.RequestRestore.class, name = "requestRestore"),
+  @JsonSubTypes.Type(
+      value = HistoryCommand.DiscardRestoreRequest.class,
+      name = "discardRestoreRequest"),
   @JsonSubTypes.Type(value = HistoryCommand.StartRestore.class, name = "startRestore"),
   @JsonSubTypes.Type(value = HistoryCommand.AdvanceRestore.class, name = "advanceRestore"),
   @JsonSubTypes.Type(value = HistoryCommand.AbortRestore.class, name = "abortRestore"),
@@ -74,6 +81,9 @@ sealed interface HistoryCommand {
 
   record AdvanceCollection(int tableId, CollectionProgress progress) implements HistoryCommand {}
 
+  /** Replaces the list of a table's objects that are unreadable and could not be repaired. */
+  record RecordLostObjects(int tableId, List<LostObject> objects) implements HistoryCommand {}
+
   record RaiseEpoch(int tableId, int bucket, int epoch) implements HistoryCommand {}
 
   /** Starts the time for which a dropped table stays restorable, at the controller's age. */
@@ -96,6 +106,12 @@ sealed interface HistoryCommand {
 
   /** Records that the objects of a dropped table are gone. */
   record ForgetTable(UUID tableUuid) implements HistoryCommand {}
+
+  /** Lets a later leader continue {@code request} until its {@link StartRestore}. */
+  record RequestRestore(HistoryRpcs.RestoreTable request) implements HistoryCommand {}
+
+  /** Ends a {@link RequestRestore} that has failed. */
+  record DiscardRestoreRequest(UUID requestId) implements HistoryCommand {}
 
   /**
    * Records a restore and pins its source, which has the id {@code sourceId} if it has replicas.

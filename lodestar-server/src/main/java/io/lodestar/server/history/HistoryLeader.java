@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
@@ -10,6 +11,8 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerContext;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -78,6 +81,23 @@ final class HistoryLeader {
     return table == null
         ? CompletableFuture.completedFuture(Empty.INSTANCE)
         : getWork(table.info()).maintenance().commitBases(offer.stamp(), offer.bases());
+  }
+
+  List<HealthProblem> listProblems() {
+    List<HealthProblem> problems = new ArrayList<>(pins.listProblems());
+    List<String> damagedTables =
+        context.getController().getMetadata().listLiveTables().stream()
+            .filter(table -> getWork(table).publisher().hasLostObjects())
+            .map(TableInfo::name)
+            .toList();
+    if (!damagedTables.isEmpty()) {
+      problems.add(
+          new HealthProblem(
+              HealthProblem.Kind.HISTORY_DAMAGED,
+              "A file of history is missing or damaged, and its repair has failed. Reads that need it fail; 'lodestar audit' names it.",
+              damagedTables));
+    }
+    return problems;
   }
 
   RestorePins getPins() {

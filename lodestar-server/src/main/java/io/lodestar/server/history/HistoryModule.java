@@ -154,7 +154,7 @@ final class HistoryModule implements ControllerModule {
 
   @Override
   public List<HealthProblem> listProblems() {
-    return leader == null ? List.of() : leader.getPins().listProblems();
+    return leader == null ? List.of() : leader.listProblems();
   }
 
   @Override

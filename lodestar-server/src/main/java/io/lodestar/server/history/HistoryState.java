@@ -91,6 +91,8 @@ final class HistoryState {
       case HistoryCommand.RaiseFence raise -> getTable(raise.tableId()).raiseFence(raise.fence());
       case HistoryCommand.AdvanceCollection advance ->
           getTable(advance.tableId()).setCollection(advance.progress());
+      case HistoryCommand.RecordLostObjects lost ->
+          getTable(lost.tableId()).setLostObjects(lost.objects());
       case HistoryCommand.RaiseEpoch raise ->
           getTable(raise.tableId()).raiseEpoch(raise.bucket(), raise.epoch());
       case HistoryCommand.RetainTable retain ->
@@ -133,6 +135,9 @@ final class HistoryState {
         }
       }
       case HistoryCommand.FinishLoading finish -> restores.finishLoading(finish.tableUuid());
+      case HistoryCommand.RequestRestore request -> restores.addRequest(request.request());
+      case HistoryCommand.DiscardRestoreRequest discard ->
+          restores.removeRequest(discard.requestId());
       case HistoryCommand.StartRestore start -> {
         checkNotPurged(start.restore().point().table().uuid());
         restores.start(start.restore(), findPublishedHead(start.sourceId()), start.external());
@@ -190,6 +195,7 @@ final class HistoryState {
     if (MetadataVersions.countRecoveries(current.version())
         > MetadataVersions.countRecoveries(previous.version())) {
       purges.discardRequests();
+      restores.discardRequests();
     }
     previous
         .tables()

@@ -8,8 +8,9 @@ import io.lodestar.core.security.Permission;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.commit.SegmentRepair;
+import io.lodestar.history.iceberg.IcebergLocation;
+import io.lodestar.history.maintenance.BasePageRecovery;
 import io.lodestar.history.maintenance.DamagedObjects;
-import io.lodestar.history.maintenance.EarlierCommits;
 import io.lodestar.history.maintenance.MetadataChecker;
 import io.lodestar.history.maintenance.SegmentRecovery;
 import io.lodestar.history.metadata.Base;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,7 @@ final class MetadataRepairer {
   private final TablePublisher publisher;
   private final TableStore store;
   private final Multiset<Long> jobStamps;
+  private final Consumer<LostObject> onRepairFailure;
   private final Backoff backoff;
 
   /** A backup keeps the damaged copy of an object, so those uploaded again still need new names. */
@@ -55,9 +58,15 @@ final class MetadataRepairer {
 
   private long nextRepairNanos;
   private boolean hasReport;
+  private boolean hasLostPage;
   private boolean busy;
 
-  MetadataRepairer(LeaderContext context, TablePublisher publisher, Multiset<Long> jobStamps) {
+  MetadataRepairer(
+      LeaderContext context,
+      TablePublisher publisher,
+      Multiset<Long> jobStamps,
+      Consumer<LostObject> onRepairFailure) {
+    this.onRepairFailure = onRepairFailure;
     this.context = context;
     this.publisher = publisher;
     this.jobStamps = jobStamps;
@@ -80,11 +89,13 @@ final class MetadataRepairer {
       return;
     }
     hasReport = false;
+    hasLostPage = false;
     busy = true;
     Head head = commit.head();
+    long ageMicros = context.getController().getAgeMicros();
     jobStamps.add(head.sequence());
     context
-        .runBlocking(() -> planRepair(commit))
+        .runBlocking(() -> planRepair(commit, ageMicros))
         .thenCompose(
             plan ->
                 plan.damagedNames().isEmpty()
@@ -94,6 +105,9 @@ final class MetadataRepairer {
             (_, failure) -> {
               busy = false;
               hasReport |= failure != null;
+              if (failure != null || hasLostPage) {
+                onRepairFailure.accept(new LostObject.Metadata());
+              }
               if (failure == null) {
                 namesToReplace.clear();
               }
@@ -105,7 +119,8 @@ final class MetadataRepairer {
   }
 
   /** Uploads what this node has in memory under its old name, and plans a commit. */
-  private HistoryUpdate.RepairMetadata planRepair(Commit commit) throws IOException {
+  private HistoryUpdate.RepairMetadata planRepair(Commit commit, long ageMicros)
+      throws IOException {
     Head head = commit.head();
     if (DamagedObjects.readIfIntact(store, () -> store.readDocument(commit.headName(), Head.class))
         .isEmpty()) {
@@ -131,7 +146,7 @@ final class MetadataRepairer {
       String name = page.getValue().name();
       if (damagedNames.contains(name)) {
         Optional<List<Base>> bases =
-            new EarlierCommits(store, head.sequence()).findEarliestBases(head, page.getKey());
+            new BasePageRecovery(store, head, page.getKey(), ageMicros).recoverBases();
         if (bases.isPresent()) {
           basesByPage.put(name, bases.get());
         } else {
@@ -139,9 +154,15 @@ final class MetadataRepairer {
               "Cannot repair {}, since the changes below its bases have expired; copy it from a backup",
               store.getLocation(name));
           namesToReplace.remove(name);
+          page.getValue()
+              .listManifests()
+              .forEach(manifest -> namesToReplace.remove(manifest.name()));
+          hasLostPage = true;
         }
       }
     }
+    // The damage may have prevented the relocation after a move of the store.
+    namesToReplace.addAll(IcebergLocation.findMovedManifests(store, head, damagedNames));
     var recovery = new SegmentRecovery(store, head);
     List<SegmentRepair> segments = new ArrayList<>(recovery.planRepairs(damagedNames));
     segments.addAll(recovery.planRenames(Sets.difference(namesToReplace, damagedNames)));

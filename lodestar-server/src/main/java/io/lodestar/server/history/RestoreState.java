@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.history.HistoryRpcs.RestoreTable;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.maintenance.RestorePoint;
@@ -41,7 +42,8 @@ final class RestoreState {
       SortedMap<UUID, List<Pin>> pins,
       @Nullable SortedSet<UUID> loading,
       @Nullable SortedMap<UUID, Long> unneededAgeMicros,
-      @Nullable List<UUID> endedRequestIds) {}
+      @Nullable List<UUID> endedRequestIds,
+      @Nullable List<RestoreTable> requests) {}
 
   private final SortedMap<UUID, PendingRestore> pending = new TreeMap<>();
   private final SortedMap<UUID, List<Pin>> pins = new TreeMap<>();
@@ -49,6 +51,25 @@ final class RestoreState {
   private final SortedMap<UUID, Long> unneededAgeMicros = new TreeMap<>();
   private final SortedSet<UUID> loading = new TreeSet<>();
   private final List<UUID> endedRequestIds = new ArrayList<>();
+  private final SortedMap<UUID, RestoreTable> requests = new TreeMap<>();
+
+  /** Returns the restores that have no restore point yet, by request id. */
+  SortedMap<UUID, RestoreTable> getRequests() {
+    return Collections.unmodifiableSortedMap(requests);
+  }
+
+  void addRequest(RestoreTable request) {
+    requests.put(request.requestId(), request);
+  }
+
+  void removeRequest(UUID requestId) {
+    requests.remove(requestId);
+  }
+
+  /** The majority that a forced recovery has lost may have completed or refused any request. */
+  void discardRequests() {
+    requests.clear();
+  }
 
   /** Returns whether the restore of {@code requestId} has ended with the purge of its copy. */
   boolean hasEnded(UUID requestId) {
@@ -100,6 +121,7 @@ final class RestoreState {
     if (pins.containsKey(restore.uuid())) {
       return;
     }
+    removeRequest(restore.requestId());
     RestorePoint point = restore.point();
     if (publishedHead != null
         && ObjectNames.parseStamp(publishedHead) > ObjectNames.parseStamp(point.head())) {
@@ -189,7 +211,8 @@ final class RestoreState {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(pending, pins, loading, unneededAgeMicros, endedRequestIds);
+    return new Snapshot(
+        pending, pins, loading, unneededAgeMicros, endedRequestIds, List.copyOf(requests.values()));
   }
 
   /** {@code snapshot} is null before format version 3. */
@@ -199,7 +222,10 @@ final class RestoreState {
     loading.clear();
     unneededAgeMicros.clear();
     endedRequestIds.clear();
+    requests.clear();
     if (snapshot != null) {
+      Objects.requireNonNullElse(snapshot.requests(), List.<RestoreTable>of())
+          .forEach(this::addRequest);
       endedRequestIds.addAll(Objects.requireNonNullElse(snapshot.endedRequestIds(), List.of()));
       pending.putAll(snapshot.pending());
       pins.putAll(snapshot.pins());

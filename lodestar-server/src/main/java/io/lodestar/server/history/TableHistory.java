@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  * {@link RpcException} and changes nothing.
  */
 final class TableHistory {
-  /** The stored form. {@code collection} is null before format version 4. */
+  /** The stored form. The last two fields are null before format version 4. */
   record Snapshot(
       Marker published,
       List<ChangelogFile> acceptedFiles,
       int[] epochs,
       long fence,
-      @Nullable CollectionProgress collection) {}
+      @Nullable CollectionProgress collection,
+      @Nullable List<LostObject> lostObjects) {}
 
   /** Bounds the state while the blob store takes uploads but commits fail. */
   private static final int MAX_ACCEPTED_RANGE_COUNT = 200_000;
@@ -50,11 +51,17 @@ final class TableHistory {
   private long fence;
 
   private CollectionProgress collection;
+  private List<LostObject> lostObjects;
 
   TableHistory(int bucketCount) {
     this(
         new Snapshot(
-            new Marker(0, "", new long[bucketCount]), List.of(), new int[bucketCount], 0, null));
+            new Marker(0, "", new long[bucketCount]),
+            List.of(),
+            new int[bucketCount],
+            0,
+            null,
+            null));
   }
 
   TableHistory(Snapshot snapshot) {
@@ -63,11 +70,12 @@ final class TableHistory {
     epochs = snapshot.epochs();
     fence = snapshot.fence();
     collection = Objects.requireNonNullElse(snapshot.collection(), CollectionProgress.INITIAL);
+    lostObjects = Objects.requireNonNullElse(snapshot.lostObjects(), List.of());
     snapshot.acceptedFiles().forEach(this::addFile);
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(published, acceptedFiles, epochs, fence, collection);
+    return new Snapshot(published, acceptedFiles, epochs, fence, collection, lostObjects);
   }
 
   long getFence() {
@@ -80,6 +88,14 @@ final class TableHistory {
 
   void setCollection(CollectionProgress progress) {
     collection = progress;
+  }
+
+  List<LostObject> getLostObjects() {
+    return lostObjects;
+  }
+
+  void setLostObjects(List<LostObject> objects) {
+    lostObjects = objects;
   }
 
   Marker getPublished() {

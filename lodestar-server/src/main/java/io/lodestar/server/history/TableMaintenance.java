@@ -48,6 +48,7 @@ final class TableMaintenance {
   private final BaseRepairer repairer;
   private final ChangelogRepairer changelogRepairer;
   private final MetadataRepairer metadataRepairer;
+  private final LostObjectTracker lostObjects;
   private final ExpiryPreparer expiry;
   private final BaseCopier baseCopier;
   private final Map<List<Base>, CompletableFuture<Empty>> baseCommits = new HashMap<>();
@@ -60,9 +61,11 @@ final class TableMaintenance {
     this.dispatcher = dispatcher;
     firstBaseJobNanos = context.getLoop().getNanoTime() + OFFER_DELAY_NANOS;
     compactor = new TableCompactor(context, publisher, dispatcher);
-    repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
-    changelogRepairer = new ChangelogRepairer(context, publisher, dispatcher, jobStamps);
-    metadataRepairer = new MetadataRepairer(context, publisher, jobStamps);
+    repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps, this::onRepairFailure);
+    changelogRepairer =
+        new ChangelogRepairer(context, publisher, dispatcher, jobStamps, this::onRepairFailure);
+    metadataRepairer = new MetadataRepairer(context, publisher, jobStamps, this::onRepairFailure);
+    lostObjects = new LostObjectTracker(context, publisher, dispatcher, repairer, metadataRepairer);
     baseCopier = new BaseCopier(context, publisher, dispatcher, jobStamps);
     expiry = new ExpiryPreparer(context, publisher, repairer);
     String suffix = " of table '" + publisher.getTable().name() + "'";
@@ -108,6 +111,7 @@ final class TableMaintenance {
     repairer.poll(head);
     changelogRepairer.poll();
     metadataRepairer.poll(commit);
+    lostObjects.poll(head);
     baseCopier.poll(head);
     if (!baseBackoff.isWaiting() && context.getLoop().getNanoTime() - firstBaseJobNanos >= 0) {
       // Half the nodes at most, so that compaction is not queued behind long tasks.
@@ -144,6 +148,10 @@ final class TableMaintenance {
           });
     }
     return commit;
+  }
+
+  private void onRepairFailure(LostObject object) {
+    lostObjects.addCandidate(object);
   }
 
   private void pollExpiry(Head head, long nowMicros) {

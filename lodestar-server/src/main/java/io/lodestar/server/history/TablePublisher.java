@@ -64,6 +64,7 @@ final class TablePublisher {
 
   private @Nullable QueuedUpdate repair;
   private boolean needsRelocation;
+  private boolean isHeadLost;
   private boolean busy;
 
   TablePublisher(LeaderContext context, TableInfo table) {
@@ -92,6 +93,11 @@ final class TablePublisher {
 
   TableHistory getState() {
     return state;
+  }
+
+  /** Returns whether an object of the history is unreadable, and has not been repaired. */
+  boolean hasLostObjects() {
+    return isHeadLost || !state.getLostObjects().isEmpty();
   }
 
   /** Returns the newest published commit if it has a marker, else null. */
@@ -342,7 +348,11 @@ final class TablePublisher {
                 UndonePurges.deleteTombstone(context, definition.uuid()).thenApply(_ -> commit))
         .thenCompose(this::restoreColumns)
         .thenCompose(this::detectMove)
-        .thenAccept(commit -> marked = commit);
+        .thenAccept(
+            commit -> {
+              marked = commit;
+              isHeadLost = false;
+            });
   }
 
   /**
@@ -352,24 +362,26 @@ final class TablePublisher {
   private CompletableFuture<Commit> replaceLostHead() {
     Marker lost = state.getPublished();
     LOG.warn("Repairing {}", store.getLocation(lost.head()));
+    isHeadLost = true;
     return HeadSubstitute.prepare(context, this)
         .thenCompose(
-            substitute ->
-                context
-                    .runBlocking(
-                        () -> {
-                          // Markers must be consecutive.
-                          store.writeMarker(lost);
-                          return new Commit(lost.head(), substitute.parent());
-                        })
-                    .thenCompose(this::detectMove)
-                    .thenCompose(
-                        parent ->
-                            context.writeCommit(
-                                store,
-                                table,
-                                parent.head(),
-                                new HistoryUpdate.AppendFiles(substitute.files()))))
+            substitute -> {
+              var append = new HistoryUpdate.AppendFiles(substitute.files());
+              return context
+                  .runBlocking(
+                      () -> {
+                        // Markers must be consecutive.
+                        store.writeMarker(lost);
+                        return IcebergLocation.hasMoved(store, substitute.parent());
+                      })
+                  .thenCompose(
+                      hasMoved ->
+                          context.writeCommit(
+                              store,
+                              table,
+                              substitute.parent(),
+                              hasMoved ? new HistoryUpdate.RelocateAndApply(append) : append));
+            })
         .thenCompose(
             commit ->
                 publishCommit(
@@ -403,7 +415,7 @@ final class TablePublisher {
             });
   }
 
-  /** Damage to old metadata must not stop the tiering of new changes. */
+  /** Damage to old metadata must not stop the tiering of new changes. Its repair relocates too. */
   private CompletableFuture<?> relocateIceberg() {
     return commitUpdate(new HistoryUpdate.RelocateIceberg(), 0, Long.MAX_VALUE)
         .whenComplete(

@@ -20,19 +20,20 @@ import io.lodestar.server.concurrent.Futures;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores tables, on the controller's leader. It finds the restore point and records it, after
- * which a {@link RestoreRunner} of this or a later leader creates the table. A client polls with
- * one request id.
+ * Restores tables, on the controller's leader. It records the request, finds the restore point and
+ * records that, after which a {@link RestoreRunner} of this or a later leader creates the table. A
+ * client polls with one request id.
  */
 final class TableRestorer {
   private static final int MAX_RESTORE_COUNT = 64;
-  private static final int MAX_GENERATION_ATTEMPT_COUNT = 10;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
@@ -60,6 +61,11 @@ final class TableRestorer {
       restores.put(
           restore.requestId(),
           Futures.sleep(context.getLoop(), 0).thenCompose(_ -> runRestore(restore.uuid())));
+    }
+    for (RestoreTable request : context.getState().getRestores().getRequests().values()) {
+      restores.put(
+          request.requestId(),
+          Futures.sleep(context.getLoop(), 0).thenCompose(_ -> resumeRequest(request)));
     }
   }
 
@@ -157,8 +163,8 @@ final class TableRestorer {
             RpcError.FAILED_PRECONDITION,
             "the restore of table '" + request.table() + "' was cancelled or has failed");
       }
-      if (restored == null && FindRestorePointTask.parseUuid(request.source()) == null) {
-        context.getController().checkNameUnchanged(request.source(), request.baseVersion());
+      if (restored == null) {
+        checkSourceName(request);
       }
       TableInfo liveSource = findLiveTable(request.source());
       if (restored != null
@@ -212,7 +218,49 @@ final class TableRestorer {
         .orElse(null);
   }
 
+  private void checkSourceName(RestoreTable request) {
+    if (FindRestorePointTask.parseUuid(request.source()) == null) {
+      Column.checkName("table", request.source());
+      context.getController().checkNameUnchanged(request.source(), request.baseVersion());
+    }
+  }
+
   private CompletableFuture<TableInfo> startRestore(
+      RestoreTable request, @Nullable TableInfo liveSource) {
+    return runRequest(
+        request,
+        context
+            .retryInTerm(() -> context.propose(new HistoryCommand.RequestRestore(request)))
+            .thenCompose(_ -> awaitRestorePoint(request, liveSource)));
+  }
+
+  private CompletableFuture<TableInfo> resumeRequest(RestoreTable request) {
+    return runRequest(
+        request,
+        CompletableFuture.completedFuture(request)
+            .thenAccept(this::checkSourceName)
+            .thenCompose(_ -> awaitRestorePoint(request, findLiveTable(request.source()))));
+  }
+
+  /** A failure is reported only once no later leader can resume {@code request}. */
+  private CompletableFuture<TableInfo> runRequest(
+      RestoreTable request, CompletableFuture<RestorePoint> restorePoint) {
+    var discard = new HistoryCommand.DiscardRestoreRequest(request.requestId());
+    return restorePoint
+        .thenApply(point -> checkComplete(request, point))
+        .thenCompose(
+            point ->
+                recordRestore(
+                    request, request.skipsOldHistory() ? point.withoutOldHistory() : point))
+        .exceptionallyCompose(
+            failure ->
+                context
+                    .retryInTerm(() -> context.propose(discard))
+                    .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+        .thenCompose(this::runRestore);
+  }
+
+  private CompletableFuture<RestorePoint> awaitRestorePoint(
       RestoreTable request, @Nullable TableInfo liveSource) {
     long[] endOffsets = request.endOffsets();
     String source = liveSource == null ? request.source() : liveSource.uuid().toString();
@@ -222,48 +270,67 @@ final class TableRestorer {
             : endOffsets == null
                 ? CompletableFuture.completedFuture(Empty.INSTANCE)
                 : tiering.awaitTiered(liveSource, endOffsets);
-    return tiered
-        .thenCompose(_ -> excludeStoreCopies(MAX_GENERATION_ATTEMPT_COUNT))
-        .thenCompose(
-            _ ->
-                dispatcher
-                    .submitTask(
-                        new FindRestorePointTask(
-                            source,
-                            request.maxTimestampMicros(),
-                            endOffsets,
-                            context.getTimeMicros()))
-                    .thenCompose(new RestorePointChecker(context)::checkCurrent))
-        .thenApply(result -> checkComplete(request, requireNonNull(result.restorePoint())))
-        .thenCompose(
-            point ->
-                recordRestore(
-                    request, request.skipsOldHistory() ? point.withoutOldHistory() : point))
-        .thenCompose(this::runRestore);
+    return tiered.thenCompose(
+        _ ->
+            findRestorePoint(
+                request,
+                source,
+                context.getLoop().getNanoTime() + TieringAwaiter.TIMEOUT.toNanos()));
   }
 
   /**
-   * A copy of the store from after this cluster's last commit can lack the source's newest ones.
+   * Another cluster's commits advance no generation of this one, so only a new generation rules out
+   * a copy of the store that lacks them. A table of this cluster needs none.
    */
-  private CompletableFuture<Empty> excludeStoreCopies(int attemptCount) {
+  private CompletableFuture<RestorePoint> findRestorePoint(
+      RestoreTable request, String source, long deadlineNanos) {
     return context
         .claimStore()
         .thenCompose(
             _ ->
                 context
                     .retryInTerm(context.getGenerations()::advanceGeneration)
-                    .exceptionallyCompose(
-                        failure -> {
-                          context.checkLeading();
-                          if (attemptCount == 1) {
-                            throw new RpcException(
-                                RpcError.FAILED_PRECONDITION,
-                                "cannot write to the blob store: "
-                                    + RpcException.from(failure).getMessage());
-                          }
-                          return Futures.sleep(context.getLoop(), TimeUnit.SECONDS.toNanos(1))
-                              .thenCompose(_ -> excludeStoreCopies(attemptCount - 1));
-                        }));
+                    .handle((_, failure) -> Optional.ofNullable(failure)))
+        .thenCompose(
+            writeFailure ->
+                writeFailure.isEmpty()
+                    ? searchStore(request, source)
+                    : searchUnwritableStore(request, source, writeFailure.get(), deadlineNanos));
+  }
+
+  private CompletableFuture<RestorePoint> searchUnwritableStore(
+      RestoreTable request, String source, Throwable writeFailure, long deadlineNanos) {
+    return searchStore(request, source)
+        .thenApply(
+            point -> {
+              if (context.isExternal(point.table().uuid())) {
+                throw new RpcException(
+                    RpcError.FAILED_PRECONDITION,
+                    "cannot write to the blob store: "
+                        + RpcException.from(writeFailure).getMessage());
+              }
+              return point;
+            })
+        .exceptionallyCompose(
+            failure ->
+                RpcException.from(failure).getError() == RpcError.INVALID_ARGUMENT
+                        || context.getLoop().getNanoTime() - deadlineNanos >= 0
+                    ? CompletableFuture.failedFuture(failure)
+                    : Futures.sleep(context.getLoop(), RETRY_DELAY_NANOS)
+                        .thenCompose(_ -> findRestorePoint(request, source, deadlineNanos)));
+  }
+
+  private CompletableFuture<RestorePoint> searchStore(RestoreTable request, String source) {
+    context.checkLeading();
+    return dispatcher
+        .submitTask(
+            new FindRestorePointTask(
+                source,
+                request.maxTimestampMicros(),
+                request.endOffsets(),
+                context.getTimeMicros()))
+        .thenCompose(new RestorePointChecker(context)::checkCurrent)
+        .thenApply(result -> requireNonNull(result.restorePoint()));
   }
 
   private CompletableFuture<UUID> recordRestore(RestoreTable request, RestorePoint point) {

@@ -27,6 +27,7 @@ class RestoreStateTest {
             ImmutableSortedMap.of(),
             null,
             null,
+            null,
             null));
     state.pinSource(restoredUuid, new RestoreState.Pin(sourceUuid, "source head", null));
 

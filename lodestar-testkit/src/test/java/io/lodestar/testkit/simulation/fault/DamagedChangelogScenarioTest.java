@@ -2,8 +2,11 @@ package io.lodestar.testkit.simulation.fault;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -11,11 +14,11 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.admin.ClusterHealth;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BaseSummary;
@@ -205,26 +208,64 @@ class DamagedChangelogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "healthy-with-lost-history", symptom = "the health without history")
   void unrepairableFileDegradesTheStatus() {
     startScenario(Map.of("wal.retained-size", "256KiB"));
     Set<String> oldestFiles = listChangelogFiles();
     waitUntilHotLogsAreCut();
     waitUntilIdle();
+    Map<String, byte[]> backup = Maps.toMap(oldestFiles, objects::get);
     objects.keySet().removeAll(oldestFiles);
     startAudit(scenario.awaitLeader());
     scenario.runMillis(30_000);
 
     assertThat(listChangelogFiles()).containsAnyElementsOf(oldestFiles);
-    assertThat(scenario.fetchStatus().health())
-        .as("the health without history")
-        .isNotEqualTo(ClusterHealth.HEALTHY);
+    verifyDegradedUntilRestored(backup);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/bases/.*", "\\.bases"})
+  void unrepairableBaseDegradesTheStatus(String suffixPattern) {
+    startScenario(Map.of("history.base-interval", "1s", "history.plan-lifetime", "2s"));
+    Admin admin = scenario.workload.getAdminClient().getAdmin();
+    waitUntilIdle();
+    scenario.await(
+        admin.setTableOptionsAndExpireHistoryAsync(table.name(), Map.of("retention", "1s")));
+    scenario.runMillis(30_000);
+    Map<String, byte[]> backup =
+        Map.copyOf(
+            Maps.filterKeys(
+                objects, location -> location.matches(".*(" + suffixPattern + "|\\.avro)")));
+    objects.keySet().removeAll(backup.keySet());
+    restartNodes();
+    startAudit(scenario.awaitLeader());
+    scenario.runMillis(30_000);
+
+    verifyDegradedUntilRestored(backup);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "long-tiering-interval-exceeds-lag",
-      symptom = "the files after five minutes")
+  void repairOfBasePageKeepsBasesThatCannotBeRecomputed() {
+    startScenario(Map.of("wal.retained-size", "256KiB", "history.base-interval", "1s"));
+    Set<String> oldestFiles = listChangelogFiles();
+    waitUntilHotLogsAreCut();
+    waitUntilIdle();
+    RangeIndex before = new BlobChecker(scenario.cluster, table).getReader().openIndex(table);
+    int bucket = GroupIds.getBucket(scenario.groupId);
+    Base newest = before.findBase(bucket, Long.MAX_VALUE);
+    objects.keySet().removeAll(oldestFiles);
+    objects.keySet().removeIf(location -> location.endsWith(".bases"));
+    restartNodes();
+    startAudit(scenario.awaitLeader());
+    scenario.runMillis(30_000);
+
+    RangeIndex after = new BlobChecker(scenario.cluster, table).getReader().openIndex(table);
+    assertThat(after.findBase(bucket, Long.MAX_VALUE))
+        .usingRecursiveComparison()
+        .ignoringFields("clusterAgeMicros")
+        .isEqualTo(newest);
+  }
+
+  @Test
   void longTieringIntervalKeepsTheLagBound() {
     startScenario(Map.of("tiering.interval", "3600s"));
     waitUntilIdle();
@@ -392,6 +433,24 @@ class DamagedChangelogScenarioTest {
     Head head = new BlobChecker(cluster, ids.getInfo()).getHead();
     assertThat(Arrays.stream(head.earliestOffsets()).sum()).as("expired changes").isEqualTo(40);
     assertThat(head.baseSummaries().stream().mapToLong(BaseSummary::rowCount).sum()).isEqualTo(40);
+  }
+
+  private void verifyDegradedUntilRestored(Map<String, byte[]> backup) {
+    assertThat(scenario.fetchStatus().health()).isEqualTo(ClusterHealth.DEGRADED);
+    restartNodes();
+    assertThat(scenario.fetchStatus().problems())
+        .extracting(problem -> problem.kind().name(), HealthProblem::tables)
+        .containsExactly(tuple("HISTORY_DAMAGED", List.of(table.name())));
+
+    objects.putAll(backup);
+    scenario.runMillis(30_000);
+    assertThat(scenario.fetchStatus().problems()).isEmpty();
+  }
+
+  private void restartNodes() {
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runMillis(15_000);
   }
 
   private void verifyRepair(Predicate<String> isLost, boolean clearsCaches, boolean deletes) {

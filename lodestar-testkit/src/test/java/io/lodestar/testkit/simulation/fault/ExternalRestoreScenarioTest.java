@@ -158,6 +158,22 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
   }
 
   @Test
+  void restoreOfExternalTableWaitsForStoreThatRefusesWrites() {
+    startTarget(cluster.getBlobs());
+    awaitTarget(
+        targetAdmin.createTableAsync(
+            TableSpec.of("idle", Schema.parse("id INT", "id")).withBucketCount(1)));
+    target.getSimulation().runFor(Duration.ofSeconds(10));
+    refuseWrites();
+
+    CompletableFuture<TableInfo> restore = targetAdmin.restoreTableAsync("copy", "source", null, 0);
+    target.getSimulation().runFor(Duration.ofMinutes(2));
+    repairStore();
+
+    assertThat(newChecker(awaitTarget(restore)).listChanges(endOffsets)).isEqualTo(expectedChanges);
+  }
+
+  @Test
   void purgeTaskKeepsFilesWhosePinTheLeaderHasMissed() {
     TableInfo table = source.getInfo();
     BlobChecker checker = newChecker(table);

@@ -19,8 +19,10 @@ import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.HistoryReader;
+import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -89,6 +91,23 @@ class LiveRestoreScenarioTest {
   }
 
   @Test
+  void restoreThatAwaitsTieringSurvivesItsClientAndRestart() {
+    writeRows(createSource(3), 0);
+    cluster.getBlobs().setFaultInjector((_, location) -> location.contains("/changelog/"));
+    SimulatedClient caller = cluster.startClient(SimulatedCluster.TIMEOUT);
+    caller.client().getAdmin().restoreTableAsync("copy", "source", null, 0);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    caller.process().kill();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(countRows("copy")).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
   void futureTimeIsRefused() {
     writeRows(createSource(3), 0);
     Instant time = getCurrentTime().plusSeconds(3600);
@@ -102,6 +121,12 @@ class LiveRestoreScenarioTest {
     cluster.getBlobs().setFaultInjector((_, location) -> location.contains("/changelog/"));
     assertThatThrownBy(() -> await(admin.restoreTableAsync("copy", "source", null, 0)))
         .hasMessageContaining("the history of table 'source' still lacks offsets 0..");
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(listTableDirectories()).as("the tables after a restart").hasSize(1);
   }
 
   @Test

@@ -34,6 +34,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A restore waits out temporary faults with its pin, and never deletes the last copy of rows. */
 class PreparingRestoreScenarioTest extends RestoreScenario {
   @Test
+  void restoreOfOwnTableStartsWhileStoreRefusesWrites() {
+    await(admin.dropTableAsync("source"));
+    simulation.runFor(Duration.ofSeconds(5));
+    refuseWrites();
+
+    CompletableFuture<TableInfo> restore = admin.restoreTableAsync("copy", "source", null, 0);
+    simulation.runFor(Duration.ofMinutes(6));
+
+    assertThat(await(admin.listIncompleteRestoresAsync())).hasSize(1);
+    completeRestores();
+    verifyCopy(await(restore));
+  }
+
+  @Test
+  void restoreAndPurgeUseOnlyThePrefixesOfEarlierReleases() {
+    cluster
+        .getBlobs()
+        .setFaultInjector(
+            (_, location) -> !location.matches(".*/(tables|names|clusters|members)(/.*)?"));
+
+    assertThat(await(admin.listRestorableTablesAsync())).allMatch(table -> table.error() == null);
+    TableInfo copy = await(admin.restoreTableAsync("copy", "source", null, 0));
+    await(admin.dropAndPurgeTableAsync("source"));
+
+    cluster.pollUntil("the source is purged", () -> countDataFiles(source.getInfo()) == 0);
+    verifyCopy(copy);
+  }
+
+  @Test
   void restoreOfPurgedSourceWaitsForStoppedNode() {
     Admin caller = startAdmin(getControllerLeader());
     CompletableFuture<TableInfo> restore = startStalledRestore(caller, 0);

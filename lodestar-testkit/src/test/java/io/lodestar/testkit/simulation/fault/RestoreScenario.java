@@ -190,6 +190,10 @@ abstract class RestoreScenario {
     return restore;
   }
 
+  void refuseWrites() {
+    cluster.getBlobs().setFaultInjector((operation, _) -> operation == Operation.WRITE);
+  }
+
   void repairStore() {
     cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
   }
