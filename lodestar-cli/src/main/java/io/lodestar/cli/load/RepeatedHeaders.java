@@ -2,6 +2,7 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
@@ -26,6 +27,9 @@ final class RepeatedHeaders {
   private final int[] columns;
   private final long importedCount;
 
+  /** The first characters of the column names, which save most fields a lookup. */
+  private final CharMatcher initials;
+
   /** {@code columns} has the table column of each field of {@code header}. */
   RepeatedHeaders(CsvHeader header, Schema schema, ColumnMatcher matcher, int[] columns) {
     this.header = header;
@@ -33,17 +37,24 @@ final class RepeatedHeaders {
     this.matcher = matcher;
     this.columns = columns;
     importedCount = countDistinctColumns(columns);
+    initials =
+        CharMatcher.anyOf(
+            schema.getColumns().stream()
+                .map(column -> Ascii.toLowerCase(column.name().substring(0, 1)))
+                .distinct()
+                .collect(Collectors.joining()));
   }
 
   /** Throws {@link IllegalArgumentException} for a header with other columns or another order. */
   boolean isHeader(List<@Nullable String> fields) {
-    if (hasTypedValue(fields)) {
-      return false;
-    }
     int[] recordColumns = new int[Math.max(fields.size(), columns.length)];
     int nameCount = 0;
     for (int index = 0; index < recordColumns.length; index++) {
-      recordColumns[index] = matcher.findColumn(getField(fields, index));
+      String field = getField(fields, index);
+      recordColumns[index] =
+          field.isEmpty() || !initials.matches(Character.toLowerCase(field.charAt(0)))
+              ? ColumnMatcher.NO_COLUMN
+              : matcher.findColumn(field);
       nameCount += recordColumns[index] == ColumnMatcher.NO_COLUMN ? 0 : 1;
     }
     if (nameCount == 0 || countDistinctColumns(recordColumns) < nameCount) {
@@ -63,6 +74,13 @@ final class RepeatedHeaders {
     if (!hasOtherColumn && nameCount == importedCount) {
       return true;
     }
+    // A header can have a number too, such as a year, so that only outweighs two stray names.
+    if (nameCount == 2
+        && nameCount < importedCount
+        && !hasNameInKeyField(recordColumns)
+        && hasTypedValue(fields)) {
+      return false;
+    }
     boolean namesKey =
         IntStream.range(0, schema.getColumnCount())
             .filter(schema::isKeyColumn)
@@ -75,18 +93,34 @@ final class RepeatedHeaders {
     return false;
   }
 
-  /** Returns whether a column that is no string has a number or a time, which a header lacks. */
+  private boolean hasNameInKeyField(int[] recordColumns) {
+    return streamImportedFields()
+        .anyMatch(
+            index ->
+                schema.isKeyColumn(columns[index])
+                    && recordColumns[index] != ColumnMatcher.NO_COLUMN);
+  }
+
+  /**
+   * Returns whether a column that is no string has a number or a time that the first header lacks.
+   */
   private boolean hasTypedValue(List<@Nullable String> fields) {
-    for (int index = 0; index < Math.min(fields.size(), columns.length); index++) {
-      if (columns[index] != ColumnMatcher.NO_COLUMN
-          && !schema.getColumn(columns[index]).type().equals(DataType.STRING)) {
-        String field = getField(fields, index);
-        if (!field.isEmpty() && (Character.isDigit(field.charAt(0)) || field.charAt(0) == '-')) {
-          return true;
-        }
-      }
-    }
-    return false;
+    Set<String> names = normalizeNames(header.names());
+    return streamImportedFields()
+        .filter(index -> !schema.getColumn(columns[index]).type().equals(DataType.STRING))
+        .mapToObj(index -> getField(fields, index))
+        .anyMatch(
+            field ->
+                startsLikeNumber(field) && !names.contains(ColumnMatcher.normalizeName(field)));
+  }
+
+  private IntStream streamImportedFields() {
+    return IntStream.range(0, columns.length)
+        .filter(index -> columns[index] != ColumnMatcher.NO_COLUMN);
+  }
+
+  private static boolean startsLikeNumber(String field) {
+    return !field.isEmpty() && (Character.isDigit(field.charAt(0)) || field.charAt(0) == '-');
   }
 
   private static Set<String> normalizeNames(List<? extends @Nullable String> fields) {
