@@ -1,11 +1,11 @@
 # Import refuses integers and decimals with the encoding BYTE_STREAM_SPLIT
 
-Status: open.
+Status: fixed.
 
 - **Found by** an independent tester (a model) of the clients.
 - **Symptom:** A valid Parquet file is refused. No value is wrong.
 - **Cause:** DuckDB decodes this encoding only for `FLOAT` and `DOUBLE`.
-- **Change:** The import refuses before the first row, and names the column.
-- **Possible fix, not attempted:** Transcode those pages in a temporary copy, which needs every compression codec.
-- **Workaround:** Write the file with another encoding.
-- **Test:** `ForeignFileTest.readsIntegersWithByteStreamSplit` is the expected failure.
+- **Fix:** DuckDB reads a private copy, in which the pages of those columns are decompressed and have the encoding `PLAIN`.
+- **Rejected:** Declaring the columns as `FLOAT` or `DOUBLE` and reinterpreting the bits, which needs no codec but covers no decimal or UUID.
+- **Test:** In `ForeignFileTest`, `readsIntegersWithByteStreamSplit` was the expected failure. `readsByteStreamSplitWithEveryCodec` covers both page versions and nulls.
+- **Cost:** Such a file needs temporary space for itself and for those columns uncompressed. The command depends on Brotli's Java decoder (100 kB).

@@ -71,6 +71,41 @@ def write_rare_types() -> None:
     )
 
 
+def write_byte_stream_split() -> None:
+    nanos = [1_798_761_600_000_001_000, None, -1000]
+    table = pa.table(
+        {
+            "id": pa.array([1, 2, 300], pa.int32()),
+            "big": [-1234567890123, None, 7],
+            "price": pa.array([Decimal("19.99"), None, Decimal("-0.07")], pa.decimal128(9, 2)),
+            "due": [date(2027, 1, 31), None, date(1969, 12, 31)],
+            "seen": pa.array(nanos, pa.timestamp("ns", "UTC")),
+            "absent": pa.nulls(3, pa.int32()),
+        }
+    )
+    codecs = ["none", "snappy", "gzip", "brotli", "zstd", "lz4"]
+    for version in ("1.0", "2.0"):
+        pq.write_table(
+            table.cast(table.schema.set(0, table.field(0).with_nullable(False))),
+            DIRECTORY / f"byte-stream-split-{version}.parquet",
+            row_group_size=2,
+            use_dictionary=False,
+            column_encoding="BYTE_STREAM_SPLIT",
+            compression=dict(zip(table.column_names, codecs, strict=True)),
+            data_page_version=version,
+            store_schema=False,
+        )
+
+
+def write_nanoseconds() -> None:
+    time_type = pa.timestamp("ns", "UTC")
+    table = pa.table({"id": pa.array([-1000], time_type), "seen": pa.array([123456789], time_type)})
+    pq.write_table(table, DIRECTORY / "nanoseconds.parquet")
+    pq.write_table(
+        table, DIRECTORY / "nanoseconds-int96.parquet", use_deprecated_int96_timestamps=True
+    )
+
+
 def write_spark_files() -> None:
     spark = (
         SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false").getOrCreate()
@@ -93,4 +128,6 @@ def write_spark_files() -> None:
 
 write_arrow_files()
 write_rare_types()
+write_byte_stream_split()
+write_nanoseconds()
 write_spark_files()

@@ -28,16 +28,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
-import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -107,12 +106,8 @@ final class ParquetSource implements FieldSource {
       }
     }
     columns = matcher.resolveHeader(names);
-    if (!options.truncatesTimestamps) {
-      checkKeyPrecision(file, schema, matcher);
-    }
     rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString();
     ParquetFooter footer = ParquetFooter.read(file);
-    checkEncodings(footer, matcher);
     ParquetChecksums.verifyPages(file, footer);
     rowCount = footer.metadata().getNum_rows();
     long byteCount =
@@ -120,9 +115,19 @@ final class ParquetSource implements FieldSource {
     double rowBytes = Math.max((double) byteCount / rowCount, BYTES_PER_VALUE * columns.length);
     pageRowCount = Math.clamp((long) (PAGE_BYTES / rowBytes), 1, MAX_PAGE_ROW_COUNT);
     var calendar = new LegacyCalendar(footer.metadata());
+    // Truncation needs no copy, because DuckDB does just that.
+    Predicate<SchemaElement> hasRawTime =
+        field -> !options.truncatesTimestamps && NanosecondTimestamps.isUsedBy(field);
     corrections =
-        footer.listFields().stream().map(field -> createCorrection(field, calendar)).toList();
-    readableFile = WideDecimals.declareAsBytes(file, footer);
+        footer.listFields().stream()
+            .map(field -> createCorrection(field, calendar, hasRawTime.test(field)))
+            .toList();
+    readableFile =
+        ParquetCopy.createIfNeeded(
+            file,
+            footer,
+            name -> matcher.findColumn(name) != ColumnMatcher.NO_COLUMN,
+            hasRawTime.or(field -> WideDecimals.findType(field) != null));
     path = escapePath(readableFile.path());
   }
 
@@ -185,7 +190,12 @@ final class ParquetSource implements FieldSource {
   }
 
   private static UnaryOperator<Object> createCorrection(
-      SchemaElement field, LegacyCalendar calendar) {
+      SchemaElement field, LegacyCalendar calendar, boolean hasRawTime) {
+    if (hasRawTime) {
+      return calendar.isUsedBy(field)
+          ? value -> calendar.rebaseValue(field.getName(), NanosecondTimestamps.decodeValue(value))
+          : NanosecondTimestamps::decodeValue;
+    }
     DecimalType wideType = WideDecimals.findType(field);
     if (wideType != null) {
       return value -> WideDecimals.decodeValue(wideType, (byte[]) value);
@@ -209,19 +219,6 @@ final class ParquetSource implements FieldSource {
   private static Object restoreExtremeTimestamp(Object value, ChronoUnit unit) {
     Long count = INFINITE_COUNTS.get(value);
     return count == null ? value : Instant.EPOCH.plus(count, unit);
-  }
-
-  private static void checkEncodings(ParquetFooter footer, ColumnMatcher matcher) {
-    for (ColumnMetaData chunk : footer.listChunks()) {
-      String name = chunk.getPath_in_schema().getFirst();
-      checkArgument(
-          !chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)
-              || chunk.getType() == Type.FLOAT
-              || chunk.getType() == Type.DOUBLE
-              || matcher.findColumn(name) == ColumnMatcher.NO_COLUMN,
-          "column '%s' has the encoding BYTE_STREAM_SPLIT, which is supported only for FLOAT and DOUBLE; write the file with another encoding",
-          name);
-    }
   }
 
   private List<@Nullable Object[]> awaitNextPage() {
@@ -305,23 +302,5 @@ final class ParquetSource implements FieldSource {
                 .formatted(expressions, aliases, startRow, endRow));
     statement.setString(1, path);
     return statement;
-  }
-
-  /** DuckDB truncates UTC nanoseconds and INT96, which could merge distinct keys unseen. */
-  private void checkKeyPrecision(Path file, Schema schema, ColumnMatcher matcher)
-      throws SQLException {
-    String query =
-        "SELECT name FROM parquet_schema(?) WHERE type = 'INT96' OR logical_type LIKE '%isAdjustedToUTC=1%NanoSeconds%'";
-    try (PreparedStatement statement = database.getConnection().prepareStatement(query)) {
-      statement.setString(1, escapePath(file));
-      for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
-        int column = matcher.findColumn(fields.getString(1));
-        checkArgument(
-            column == ColumnMatcher.NO_COLUMN || !schema.isKeyColumn(column),
-            "key column '%s' has nanoseconds in the file and microseconds in the table, so distinct keys"
-                + " may merge; pass --truncate-timestamps",
-            fields.getString(1));
-      }
-    }
   }
 }

@@ -13,11 +13,8 @@ import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -25,11 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
-import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
-import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -240,26 +232,6 @@ class AmbiguousInputTest {
   }
 
   @Test
-  void refusesParquetKeysOfTypeInt96() throws IOException {
-    var footer = new ByteArrayOutputStream();
-    List<SchemaElement> elements =
-        List.of(
-            new SchemaElement("root").setNum_children(1),
-            new SchemaElement("seen")
-                .setType(Type.INT96)
-                .setRepetition_type(FieldRepetitionType.REQUIRED));
-    Util.writeFileMetaData(new FileMetaData(1, elements, 0, List.of()), footer);
-    byte[] magic = "PAR1".getBytes(ISO_8859_1);
-    ByteBuffer bytes = ByteBuffer.allocate(footer.size() + 12).order(ByteOrder.LITTLE_ENDIAN);
-    bytes.put(magic).put(footer.toByteArray()).putInt(footer.size()).put(magic);
-    Path file = Files.write(directory.resolve("int96.parquet"), bytes.array());
-
-    assertThatThrownBy(
-            () -> RowSources.open(file, Schema.parse("seen TIMESTAMP", "seen"), options, _ -> {}))
-        .hasMessageContainingAll("key column 'seen'", "--truncate-timestamps");
-  }
-
-  @Test
   void truncatesTimestampsOnlyByOption() throws IOException {
     String text = "id,v\n1,1970-01-01 00:00:00.0000015\n";
     assertThatThrownBy(() -> readRows("v TIMESTAMP", text))
@@ -279,9 +251,11 @@ class AmbiguousInputTest {
     String bytes = Files.readString(file, ISO_8859_1);
     Files.writeString(file, bytes.replace("\214\022\034\074", "\214\021\034\074"), ISO_8859_1);
 
-    assertThatThrownBy(
-            () -> RowSources.open(file, Schema.parse("seen TIMESTAMP", "seen"), options, _ -> {}))
-        .hasMessageContainingAll("key column 'seen'", "--truncate-timestamps");
+    Schema schema = Schema.parse("seen TIMESTAMP", "seen");
+    try (InputRows rows = RowSources.open(file, schema, options, _ -> {})) {
+      assertThatThrownBy(() -> rows.readRow(new RowBuilder(schema)))
+          .hasMessageContainingAll("column 'seen'", "--truncate-timestamps");
+    }
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,6 +116,21 @@ class ForeignFileTest {
         .startsWith(row.replace(',', '|'));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,brand,name,2024,stock",
+        "id,brand,name,2025,2026",
+        "id,brand,size,2025,2026",
+        "size,id,name,2024,color"
+      })
+  void refusesLaterHeaderWithNumericName(String header) {
+    options.ignoresUnknownColumns = true;
+    String text = "id,name,brand,stock,2024\na,milk,X,1,5\n" + header + "\nb,Y,eggs,7,2\n";
+    assertThatThrownBy(() -> readText(TEXT_COLUMNS + ", stock INT", text))
+        .hasMessageContaining("import each file separately");
+  }
+
   @Test
   void readsValuesThatEqualColumnNames() throws IOException {
     assertThat(readText(TEXT_COLUMNS, "id,name,brand\nid,milk,X\nid,name,brand,\na,name,brand\n"))
@@ -164,13 +178,37 @@ class ForeignFileTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "import-refuses-byte-stream-split",
-      symptom = "column 'stock' has the encoding BYTE_STREAM_SPLIT")
   void readsIntegersWithByteStreamSplit() throws IOException {
     options.ignoresUnknownColumns = true;
     assertThat(readFile("id INT, stock INT", FILES.resolve("rare-types.parquet")))
         .containsExactly("1|5", "2|6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"byte-stream-split-1.0.parquet", "byte-stream-split-2.0.parquet"})
+  void readsByteStreamSplitWithEveryCodec(String name) throws IOException {
+    assertThat(
+            readFile(
+                "id INT, big BIGINT, price DECIMAL(9,2), due DATE, seen TIMESTAMP, absent INT",
+                FILES.resolve(name)))
+        .containsExactly(
+            "1|-1234567890123|19.99|2027-01-31|2027-01-01T00:00:00.000001Z|null",
+            "2|null|null|null|null|null",
+            "300|7|-0.07|1969-12-31|1969-12-31T23:59:59.999999Z|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nanoseconds.parquet", "nanoseconds-int96.parquet"})
+  void dropsNanosecondsOnlyOnRequest(String name) throws IOException {
+    Path file = FILES.resolve(name);
+    options.ignoresUnknownColumns = true;
+    assertThatThrownBy(() -> readFile("id TIMESTAMP, seen TIMESTAMP", file))
+        .hasMessageContainingAll("'seen'", "00.123456789Z", "--truncate-timestamps");
+    assertThat(readFile("id TIMESTAMP", file)).containsExactly("1969-12-31T23:59:59.999999Z");
+
+    options.truncatesTimestamps = true;
+    assertThat(readFile("id TIMESTAMP, seen TIMESTAMP", file))
+        .containsExactly("1969-12-31T23:59:59.999999Z|1970-01-01T00:00:00.123456Z");
   }
 
   @Test
