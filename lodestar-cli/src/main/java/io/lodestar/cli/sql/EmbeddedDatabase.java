@@ -84,6 +84,11 @@ public final class EmbeddedDatabase implements AutoCloseable {
         : message;
   }
 
+  /** Returns whether a table could not store a value such as {@code (1, 2)}. */
+  static boolean refusesUnnamedStruct(SQLException failure) {
+    return getMessage(failure).contains("cannot be created from an unnamed struct");
+  }
+
   @Override
   public void close() throws IOException, SQLException {
     try {

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -26,62 +25,111 @@ final class ParquetInputCheck {
   private static final Pattern LOGGED_READ =
       Pattern.compile("(?s).*?\"path\":\"(.*)\",\"op\":\"(?:OPEN|READ.*\"pos\":\"(\\d+))\"}");
 
+  private static final String STAGING_TABLE = "temp._lodestar_copy";
+
   private final EmbeddedDatabase database;
 
-  // Those in the script's views, macros and variables.
-  private final Set<String> definedPaths = new LinkedHashSet<>();
+  /** Those in the script's views, macros and variables. */
   private final Set<String> definedWords = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   private boolean mentionsParquet;
   private boolean hasDefinedPipe;
   private String previousOptimizers = "";
   private boolean hasAttachedDatabase;
+  private boolean hasScriptTransaction;
   private @Nullable SqlText loggedStatement;
+  private @Nullable String finalSql;
 
   ParquetInputCheck(EmbeddedDatabase database) {
     this.database = database;
   }
 
-  /** Precedes the execution of {@code statement}, which {@link #checkLoggedReads} must follow. */
-  void checkStatement(SqlText statement) throws SQLException {
+  /**
+   * Returns the SQL to execute for {@code statement}, which {@link #finishStatement} must follow. A
+   * statement that fails the check writes no file.
+   */
+  String prepareStatement(SqlText statement) throws SQLException {
+    SqlText.Token command = statement.getToken(0);
     if (statement.findOuterToken("VIEW", "MACRO", "FUNCTION", "VARIABLE") >= 0) {
-      statement.streamPaths().forEach(definedPaths::add);
       statement.tokens().forEach(token -> definedWords.add(token.getContent()));
     }
-    mentionsParquet |= PARQUET.matcher(statement.text()).find();
+    boolean isCopyFrom = command.isAnyOf("COPY") && statement.findOuterToken("FROM") >= 0;
+    int targetIndex = command.isAnyOf("COPY") && !isCopyFrom ? statement.findOuterToken("TO") : -1;
+    mentionsParquet |=
+        PARQUET
+            .matcher(targetIndex < 0 ? statement.text() : statement.getText(0, targetIndex))
+            .find();
     hasDefinedPipe |= statement.definesPipe();
-    hasAttachedDatabase |= statement.getToken(0).isAnyOf("ATTACH");
-    if (!mentionsParquet || statement.getToken(0).isAnyOf("PREPARE")) {
-      return;
+    hasAttachedDatabase |= command.isAnyOf("ATTACH");
+    hasScriptTransaction |= command.isAnyOf("BEGIN", "START");
+    hasScriptTransaction &= !command.isAnyOf("COMMIT", "END", "ROLLBACK", "ABORT");
+    if (!mentionsParquet || command.isAnyOf("PREPARE")) {
+      return statement.text();
     }
-    boolean isCopy = statement.getToken(0).isAnyOf("COPY");
     // The plan of COPY FROM has the table's column names.
-    if (!(isCopy && statement.findOuterToken("FROM") >= 0)
-        && !statement.mayReadPipe()
-        && !hasDefinedPipe) {
+    if (!isCopyFrom && !statement.mayReadPipe() && !hasDefinedPipe) {
       JsonNode plans = KeyFilters.fetchPlan(database, statement.text()).path("plans");
       if (!plans.isEmpty()) {
         checkScans(plans);
-        return;
+        return statement.text();
       }
     }
     // DuckDB cannot serialize some plans, such as those that read CSV.
-    if (isCopy || hasAttachedDatabase) {
-      // The log comes too late to keep wrong values out of a file.
-      Stream.concat(definedPaths.stream(), statement.streamPaths())
-          .distinct()
-          .filter(path -> !SqlText.isPipe(path))
-          .forEach(path -> ParquetFileCheck.checkFiles(database, path, (_, _) -> true, Set.of()));
-    }
     database.execute(
         "SET enable_external_file_cache = false; CALL enable_logging('FileSystem', storage = 'memory')");
     // This optimizer answers min and max without a read.
     previousOptimizers = database.setDisabledOptimizers("statistics_propagation");
     loggedStatement = statement;
+    if (targetIndex > 0) {
+      return stageExport(statement, targetIndex);
+    }
+    if (hasAttachedDatabase
+        && !hasScriptTransaction
+        && command.isAnyOf("COPY", "CREATE", "DELETE", "INSERT", "MERGE", "UPDATE", "WITH")) {
+      database.execute("BEGIN");
+      finalSql = "COMMIT";
+    }
+    return statement.text();
+  }
+
+  void finishStatement() throws SQLException {
+    checkLoggedReads();
+    if (finalSql != null) {
+      database.execute(finalSql);
+      finalSql = null;
+    }
+  }
+
+  /** Stores and checks the rows of a COPY TO, and returns the statement that exports them. */
+  private String stageExport(SqlText copy, int targetIndex) throws SQLException {
+    int listIndex = copy.findOuterToken("(");
+    String query =
+        listIndex == 1
+            ? copy.getText(1, targetIndex)
+            : listIndex < 0 || listIndex > targetIndex
+                ? "FROM " + copy.getText(1, targetIndex)
+                : "FROM %s SELECT %s"
+                    .formatted(
+                        copy.getText(1, listIndex), copy.getText(listIndex + 1, targetIndex - 1));
+    try {
+      database.execute("CREATE TEMPORARY TABLE %s AS %s".formatted(STAGING_TABLE, query));
+    } catch (SQLException e) {
+      if (!EmbeddedDatabase.refusesUnnamedStruct(e) || copy.mayReadPipe() || hasDefinedPipe) {
+        throw e;
+      }
+      // A trial run reads the same columns.
+      database.execute("SELECT max(hash(COLUMNS(*))) FROM (%s)".formatted(query));
+      checkLoggedReads();
+      return copy.text();
+    }
+    checkLoggedReads();
+    finalSql = "DROP TABLE " + STAGING_TABLE;
+    return "COPY (FROM %s ORDER BY row_number() OVER ()) %s"
+        .formatted(STAGING_TABLE, copy.getText(targetIndex, copy.tokens().size()));
   }
 
   /** Checks what the last statement has read, if it had no plan. */
-  void checkLoggedReads() throws SQLException {
+  private void checkLoggedReads() throws SQLException {
     if (loggedStatement == null) {
       return;
     }

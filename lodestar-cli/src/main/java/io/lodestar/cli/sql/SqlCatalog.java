@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SqlCatalog {
   private static final String CHANGELOG_SUFFIX = "_changelog";
-  private static final String ROWS_FUNCTION = "lodestar_rows";
-  private static final String CHANGES_FUNCTION = "lodestar_changes";
+  static final String ROWS_FUNCTION = "lodestar_rows";
+  static final String CHANGES_FUNCTION = "lodestar_changes";
 
   // DuckDB's driver reports no error codes.
   private static final Pattern UNKNOWN_TABLE = Pattern.compile("Catalog Error: Table ");

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class SqlCommand implements Callable<Integer> {
   private static final int PAGE_ROW_COUNT = 16_384;
+  private static final Pattern STRUCT_TYPE = Pattern.compile("STRUCT");
 
   @Parameters(paramLabel = "QUERY", description = "A query in DuckDB's dialect.")
   private String query = "";
@@ -91,15 +93,18 @@ public final class SqlCommand implements Callable<Integer> {
               : statement;
       checksLiterals &= !exactStatement.definesPipe();
       String sql = ParquetExports.rewriteStatement(database, exactStatement);
-      inputCheck.checkStatement(SqlText.splitScript(sql).getFirst());
+      sql = inputCheck.prepareStatement(SqlText.splitScript(sql).getFirst());
       if (sql.equals(statement.text())) {
         sql = statements.get(index).text();
       }
       if (index < statements.size() - 1) {
         database.execute(sql);
-        inputCheck.checkLoggedReads();
+        inputCheck.finishStatement();
       } else {
         runQuery(database, catalog, inputCheck, sql, index == 0 && !statement.mayReadPipe());
+      }
+      if (statement.getToken(0).isAnyOf("EXPORT")) {
+        DatabaseExports.removeClusterRelations(statement);
       }
     }
   }
@@ -162,11 +167,11 @@ public final class SqlCommand implements Callable<Integer> {
                 + ") AS "
                 + select);
         statement.execute("COMMIT; SET preserve_insertion_order = true");
-        inputCheck.checkLoggedReads();
+        inputCheck.finishStatement();
         printTemporaryTable(statement, names);
       } else {
         boolean hasResults = statement.execute(sql);
-        inputCheck.checkLoggedReads();
+        inputCheck.finishStatement();
         if (hasResults) {
           printResults(statement.getResultSet());
         }
@@ -217,11 +222,19 @@ public final class SqlCommand implements Callable<Integer> {
   }
 
   /**
-   * Returns null unless {@code select} is valid. Running the user's own text then gives the better
-   * error message.
+   * Returns null unless a table can store the result of {@code select}. Running the user's own text
+   * then gives the better error message.
    */
   private static @Nullable List<String> findColumnNames(EmbeddedDatabase database, String select) {
     try (PreparedStatement statement = database.getConnection().prepareStatement(select)) {
+      if (ResultRows.hasType(statement.getMetaData(), STRUCT_TYPE)) {
+        // Storing a row of nulls fails for an unnamed struct, which no table can hold.
+        database.execute(
+            "CREATE TABLE _lodestar_probe AS FROM ("
+                + select
+                + " LIMIT 0) POSITIONAL JOIN range(1)");
+        database.execute("DROP TABLE _lodestar_probe");
+      }
       return getColumnNames(statement.getMetaData());
     } catch (SQLException e) {
       return null;

@@ -354,6 +354,50 @@ class SqlAndImportIT {
   }
 
   @Test
+  void refusedStatementWritesNothing(@TempDir Path output) throws IOException {
+    Path csv = Files.writeString(output.resolve("ids.csv"), "id\n1\n2\n");
+    String source =
+        " FROM read_parquet(replace(%s || '!', '!', '')) JOIN '%s' USING (id)"
+            .formatted(WIDE_FILE.replace("wide", "!wide"), csv);
+    Path file = Files.writeString(output.resolve("prices.csv"), "old");
+    String attach = "ATTACH '%s' AS stored; ".formatted(output.resolve("stored.db"));
+    for (String script :
+        List.of(
+            "COPY (SELECT price%s) TO '%s'".formatted(source, file),
+            "CREATE VIEW v AS%s; COPY v (id, price) TO '%s'".formatted(source, file),
+            attach + "CREATE TABLE stored.prices AS SELECT price" + source)) {
+      assertThat(runCommand("sql", script).expectExitCode(2).err()).contains("more than 38 digits");
+      assertThat(file).hasContent("old");
+    }
+    assertThat(runQuery(attach + "SHOW TABLES FROM stored").out()).isEmpty();
+
+    runQuery("COPY (SELECT id%s ORDER BY id DESC) TO '%s'".formatted(source, file));
+    assertThat(file).hasContent("id\n2\n1");
+    runQuery("COPY (SELECT (id, 0) AS pair%s WHERE id = 1) TO '%s'".formatted(source, file));
+    assertThat(file).hasContent("pair\n\"(1, 0)\"");
+    runQuery(attach + "CREATE TABLE stored.ids AS SELECT id" + source);
+    assertThat(runQuery(attach + "FROM stored.ids").getLines()).hasSize(2);
+  }
+
+  @Test
+  void printsUnnamedStruct() {
+    assertThat(runQuery("SELECT (1, 'a') AS pair").out()).isEqualTo("{\"pair\":[1,\"a\"]}\n");
+  }
+
+  @Test
+  void importsAnExportedDatabase() {
+    Table table = createTable("exported", "id INT", "id");
+    table.upsertRow(Row.of("id", 1));
+    String target = "'" + directory.resolve("database") + "'";
+    runQuery(
+        "CREATE TABLE saved AS FROM exported; CREATE VIEW added AS FROM exported EXCEPT FROM saved; EXPORT DATABASE "
+            + target);
+    table.upsertRow(Row.of("id", 2));
+    assertThat(runQuery("IMPORT DATABASE " + target + "; FROM added").getField("id"))
+        .containsExactly("2");
+  }
+
+  @Test
   void refusesNestedOldDatesInTheLegacyCalendar() {
     String source = " FROM 'src/test/resources/import/legacy-nested.parquet'";
     assertThat(runCommand("sql", "SELECT old_days" + source).expectExitCode(2).err())
