@@ -3,12 +3,14 @@
 import contextlib
 import datetime
 import functools
+import itertools
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from pyspark.errors import AnalysisException
 from pyspark.sql import DataFrame, DataFrameReader, SparkSession, functions
+from pyspark.sql.sql_formatter import SQLStringFormatter
 from pyspark.sql.types import TimestampType
 
 from lodestar_iceberg.keys import format_time
@@ -20,8 +22,9 @@ _TIME_TRAVEL_OPTIONS = (
 )
 # Only the catalog's views read tables under such names.
 _BASE_TABLE_NAME = re.compile(r"_(snapshot|bases)@\d+@[-0-9a-f]{36}")
-_OPTIONS_CLAUSE = re.compile(r"\bWITH\s*\(", re.IGNORECASE)
-_RELATION_WITH_OPTIONS = re.compile(r"UnresolvedRelation \[([^]]+)\], \[([^]]+)\]")
+_OPTION_NAME = re.compile(rf"\b({'|'.join(_TIME_TRAVEL_OPTIONS)})\b", re.IGNORECASE)
+
+_Arguments = dict[str, Any] | list[Any] | None
 
 
 def create_spark_settings(uri: str, catalog: str = "lodestar") -> dict[str, Any]:
@@ -110,28 +113,60 @@ def _refuse_ignored_options() -> None:
 
     @functools.wraps(run_sql)
     def run_checked_sql(
-        self: SparkSession, sqlQuery: str, *args: object, **kwargs: object
+        self: SparkSession, sqlQuery: str, args: _Arguments = None, **kwargs: object
     ) -> DataFrame:
         # The check comes first, because a command such as INSERT runs at once.
-        if _OPTIONS_CLAUSE.search(sqlQuery):
-            _check_relations(self, sqlQuery)
-        return run_sql(self, sqlQuery, *args, **kwargs)
+        formatter = SQLStringFormatter(self)
+        try:
+            needs_formatting = kwargs and "WITH" in sqlQuery.upper()
+            query = formatter.format(sqlQuery, **kwargs) if needs_formatting else sqlQuery
+            for relation, names, marker_count in _find_relations(self, query):
+                values = args[marker_count:] if isinstance(args, list) else args
+                # Spark reports an unknown table itself.
+                with contextlib.suppress(AnalysisException):
+                    rows = run_sql(self, f"FROM {relation}", values)
+                    _refuse_view(rows, relation.replace(" . ", "."), names)
+        finally:
+            formatter.clear()
+        return run_sql(self, sqlQuery, args, **kwargs)
 
     DataFrameReader.table = read_checked_table  # type: ignore[method-assign]
     SparkSession.sql = run_checked_sql  # type: ignore[method-assign]
 
 
-def _check_relations(session: SparkSession, query: str) -> None:
-    """Leaves an invalid query or an unknown table to Spark, which reports it."""
-    plan = ""
-    with contextlib.suppress(AnalysisException):
-        plan = session._jsparkSession.sessionState().sqlParser().parsePlan(query).toString()
-    for name_parts, options in _RELATION_WITH_OPTIONS.findall(plan):
-        keys = {option.partition("=")[0].lower() for option in options.split(", ")}
-        if names := [name for name in _TIME_TRAVEL_OPTIONS if name.lower() in keys]:
-            table_name = ".".join(map(_quote_name, name_parts.split(", ")))
-            with contextlib.suppress(AnalysisException):
-                _refuse_view(session.table(table_name), table_name, names)
+def _find_relations(session: SparkSession, query: str) -> Iterator[tuple[str, list[str], int]]:
+    """Yields each relation with time travel options, their names, and the count of `?` before it.
+
+    The parsed plan would hide the options of `IDENTIFIER(...)`, and fail on parameters.
+    """
+    tokens = _split_tokens(session, query) if _OPTION_NAME.search(query) else []
+    for index, (token, next_token) in enumerate(itertools.pairwise(tokens)):
+        if token.upper() == "IMMEDIATE":
+            yield from _find_relations(session, re.sub(r"\\(.)", r"\1", next_token[1:-1]))
+        elif token.upper() == "WITH" and next_token == "(" and index > 0:
+            options = list(itertools.takewhile(")".__ne__, tokens[index + 1 :]))
+            keys = [key for previous, key in itertools.pairwise(options) if previous in ("(", ",")]
+            if names := _OPTION_NAME.findall(" ".join(keys)):
+                start = _find_name_start(tokens, index - 1)
+                yield " ".join(tokens[start:index]), names, tokens[:start].count("?")
+
+
+def _find_name_start(tokens: list[str], last_index: int) -> int:
+    """Returns the first index of a name such as `a.b` or `IDENTIFIER(:name)`."""
+    index, depth = last_index, 0
+    while index > 0 and (depth > 0 or tokens[index] in (")", ".") or tokens[index - 1] == "."):
+        depth += (tokens[index] == ")") - (tokens[index] == "(")
+        index -= 1
+    return index
+
+
+def _split_tokens(session: SparkSession, query: str) -> list[str]:
+    """Returns the tokens of Spark's own lexer, without comments."""
+    jvm: Any = session._jvm
+    parser = jvm.org.apache.spark.sql.catalyst.parser
+    text = jvm.org.antlr.v4.runtime.CharStreams.fromString(query)
+    tokens = parser.SqlBaseLexer(parser.UpperCaseCharStream(text)).getAllTokens()
+    return [token.getText() for token in tokens if token.getChannel() == 0]
 
 
 def _refuse_view(relation: DataFrame, table_name: str, option_names: list[str]) -> None:

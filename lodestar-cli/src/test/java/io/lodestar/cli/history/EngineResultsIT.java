@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spark and {@code lodestar_iceberg} on S3 return the right rows, or fail. */
 @Tag("integration")
@@ -220,6 +221,19 @@ class EngineResultsIT {
         "lodestar.default.items_changelog WITH ('versionAsOf' = '%d')"
             .formatted(fetchSnapshotId("items"));
     assertThat(fetchIds(expression.formatted(changelog))).contains(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"FROM lodestar.default.items WITH /* old */ ('timestampAsOf' = '2020-01-01')\"",
+        "\"FROM lodestar.default.items WITH ('timestampAsOf' = {time})\", time='2020-01-01'",
+        "\"FROM lodestar.default.items WITH ('timestampAsOf' = :time)\", {'time': '2020-01-01'}",
+        "\"SELECT ? FROM IDENTIFIER(?) WITH ('a' = ']', versionAsOf 1)\", [1, 'lodestar.default.items']",
+        "\"EXECUTE IMMEDIATE 'FROM lodestar.default.items WITH (versionAsOf 1)'\""
+      })
+  void pySparkSqlRefusesOtherSpellingsOfTimeTravelOptions(String arguments) throws IOException {
+    assertFails("spark.sql(" + arguments + ")", "read `NAME@TIME`");
   }
 
   @Test
