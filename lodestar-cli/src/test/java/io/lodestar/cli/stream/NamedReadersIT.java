@@ -11,6 +11,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
@@ -38,6 +39,35 @@ class NamedReadersIT {
       assertThat(runPipeline("sort | head -1")).hasSize(1);
 
       assertThat(runPipeline("cat")).as("the remaining changes").hasSizeGreaterThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void refusesCommitBeyondTheEndOfABucket(@TempDir Path directory) {
+    try (var cluster = ProcessCluster.start(directory, ProcessCluster.createTestSpec(1));
+        var client = Lodestar.connectToCluster(cluster.getServers())) {
+      createSmallTable(client);
+      NamedReaders readers = client.openTable("small").getReaders();
+      String expected = "offset 4 is beyond the end offset 3 of bucket 0";
+      readers.commitOffsets("job", Map.of(0, 3L));
+
+      for (Map<Integer, Long> offsets :
+          List.of(Map.of(0, 4L), readers.findOffsets("job").withOffset(0, 4))) {
+        assertThatThrownBy(() -> readers.commitOffsets("job", offsets)).hasMessage(expected);
+      }
+      CliRun run =
+          CliRun.run(
+              "",
+              "changes",
+              "small",
+              "--reader=new",
+              "--from=0:4",
+              "--follow",
+              "--server=" + cluster.getServers());
+
+      assertThat(run.err()).contains("beyond the end");
+      assertThat(readers.findOffsets("new")).isEmpty();
+      assertThat(readers.findOffsets("job")).isEqualTo(Map.of(0, 3L));
     }
   }
 

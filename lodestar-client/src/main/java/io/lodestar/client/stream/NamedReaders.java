@@ -44,7 +44,10 @@ public interface NamedReaders {
     }
   }
 
-  /** Stores the next offsets, such as {@link ChangeStream#getPositions}. They may move backward. */
+  /**
+   * Stores the next offsets, such as {@link ChangeStream#getPositions}. They may move backward, but
+   * not beyond a bucket's end. Plain offsets therefore need their buckets' leaders.
+   */
   void commitOffsets(String name, Map<Integer, Long> offsets);
 
   /** Concurrent commits of one bucket apply in any order. */

@@ -64,7 +64,7 @@ final class ReaderRoutes {
           checkArgument(!parsed.isEmpty(), "the position has no BUCKET:OFFSET");
           TableContext context = getContext(table);
           TablePosition position =
-              context.getClient().await(() -> PositionVerifier.fillEpochs(context, parsed));
+              context.getClient().await(() -> PositionVerifier.verifyCommit(context, parsed));
           editReader(
               call,
               ReaderRpcs.COMMIT,

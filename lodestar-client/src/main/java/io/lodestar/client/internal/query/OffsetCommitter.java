@@ -3,6 +3,7 @@ package io.lodestar.client.internal.query;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.stream.NamedReaderClient;
 import io.lodestar.client.stream.ChangeStream;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -33,9 +34,14 @@ final class OffsetCommitter {
             || stream.isFinished()
             || nowNanos - lastCommitNanos >= INTERVAL_NANOS;
     if (readerName != null && isDue && !stream.getPositions().equals(committedOffsets)) {
+      if (committedOffsets.isEmpty()) {
+        // No leader may have seen the start offsets yet.
+        table.getReaders().commitOffsets(readerName, stream.getPositions());
+      } else {
+        new NamedReaderClient(getContext(table)).commitProgress(readerName, stream.getPositions());
+      }
       committedOffsets = stream.getPositions();
       lastCommitNanos = nowNanos;
-      table.getReaders().commitOffsets(readerName, committedOffsets);
     }
   }
 }

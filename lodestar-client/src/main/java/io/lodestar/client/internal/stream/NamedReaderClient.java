@@ -48,15 +48,23 @@ public final class NamedReaderClient implements NamedReaders {
   @Override
   public CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets) {
     return CompletableFuture.completedFuture(TablePosition.copyOf(offsets))
-        .thenCompose(copy -> PositionVerifier.fillEpochs(table, copy))
-        .thenCompose(
-            position ->
-                editReader(
-                    ReaderRpcs.COMMIT,
-                    version ->
-                        new ReaderRpcs.Commit(
-                            reference, name, position, position.getEpochs(), version),
-                    0));
+        .thenCompose(copy -> PositionVerifier.verifyCommit(table, copy))
+        .thenCompose(position -> storePosition(name, position));
+  }
+
+  /** Commits a stream's position without asking the leaders. Its start must have been verified. */
+  public void commitProgress(String name, TablePosition position) {
+    client.awaitMutation(
+        () ->
+            PositionVerifier.fillEpochs(table, position)
+                .thenCompose(filled -> storePosition(name, filled)));
+  }
+
+  private CompletableFuture<Void> storePosition(String name, TablePosition position) {
+    return editReader(
+        ReaderRpcs.COMMIT,
+        version -> new ReaderRpcs.Commit(reference, name, position, position.getEpochs(), version),
+        0);
   }
 
   @Override

@@ -62,6 +62,48 @@ public final class PositionVerifier {
   }
 
   /**
+   * Like {@link #fillEpochs}, but fails for an offset beyond its bucket's end, at which a reader
+   * would skip changes. A positive offset without an epoch needs its leader's answer. One with an
+   * epoch comes from a stream or scan unless it was edited, so an outage does not refuse it.
+   */
+  public static CompletableFuture<TablePosition> verifyCommit(
+      TableContext table, TablePosition offsets) {
+    TablePosition position = offsets.bindToTable(table.getInfo());
+    List<Integer> buckets = new ArrayList<>(position.keySet());
+    // The controller refuses the invalid buckets.
+    buckets.removeIf(bucket -> bucket < 0 || bucket >= table.getInfo().bucketCount());
+    List<Integer> requiredBuckets =
+        buckets.stream()
+            .filter(
+                bucket ->
+                    !position.getEpochs().containsKey(bucket)
+                        && requireNonNull(position.get(bucket)) > 0)
+            .toList();
+    Duration timeout =
+        requiredBuckets.isEmpty() ? LEADER_TIMEOUT : table.getClient().getConfig().requestTimeout();
+    return OffsetQuery.run(table, buckets, OffsetKind.END, 0, timeout)
+        .thenApply(
+            answers -> {
+              Map<Integer, Integer> epochs = new TreeMap<>(position.getEpochs());
+              answers.forEach(
+                  (bucket, answer) -> {
+                    long offset = requireNonNull(position.get(bucket));
+                    // A stream verifies an offset of another epoch when it resumes.
+                    if (epochs.computeIfAbsent(bucket, unused -> answer.epoch()) == answer.epoch()
+                        && offset > answer.offset()) {
+                      throw StreamPlan.newBeyondEndException(bucket, offset, answer.offset());
+                    }
+                  });
+              for (int bucket : requiredBuckets) {
+                if (!answers.containsKey(bucket)) {
+                  throw OffsetFinder.newNoLeaderException(table, bucket, timeout.toMillis());
+                }
+              }
+              return TablePosition.of(position.getTableUuid(), position, epochs);
+            });
+  }
+
+  /**
    * Returns {@code position} with {@code buckets} in their leaders' epochs, or fails if it is
    * invalid there. A bucket is unchanged if its leader does not answer, or history lags behind it.
    */
