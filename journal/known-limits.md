@@ -87,7 +87,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | A sink with another parallelism than its source | [Fixed](bug-flink-sink-parallelism-reorders-changes.md) |
 | Import accepts a JSON exponent as an integer key | [Fixed](bug-import-silent-misreads.md) |
 | Import of pandas' extreme timestamps, Parquet's JSON type, and an exponent in a decimal key | [Fixed](bug-import-misreads-rare-values.md) |
-| Import of `BYTE_STREAM_SPLIT` | [Open](bug-import-refuses-byte-stream-split.md) |
+| Import of `BYTE_STREAM_SPLIT` | [Fixed](bug-import-refuses-byte-stream-split.md) |
 | Stray quotes with the delimiter `\|` | [Fixed](bug-import-later-header-with-other-columns.md) |
 | `?` or `#` in `blob.location` | [Fixed](bug-question-mark-in-blob-location.md) |
 | A hedged upload completes after a purge | [Fixed](bug-hedged-put-revives-purged-table.md) |
@@ -95,7 +95,8 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Readers' column buffers | [Fixed](bug-column-buffers.md) |
 | Long responses to stalled HTTP clients | [Fixed](bug-http-multi-get-wide-rows-exhausts-heap.md) |
 | An index snapshot's copy of unflushed rows is outside the memory budget | [Fixed](bug-snapshot-copy-outside-budget.md) |
-| A named reader accepts a commit beyond its bucket's end | Not changed: a commit goes to the controller, which does not know the end offsets |
+| A named reader accepts a commit beyond its bucket's end | [Fixed](bug-reader-commits-beyond-end.md) |
+| Spark checkpoints of build 4e0750cc across the upgrade | They resume exactly, unless the table [was re-created before the upgrade](bug-spark-stream-resumes-on-other-table.md) |
 | `createTable` answers `UNAVAILABLE` after it has created the table | [Fixed](bug-created-table-reported-unavailable.md) |
 | The repair of a lost head revives expired changes | Breaks no promise: retention is a minimum, and the substitute has all files of those changes and its own `earliest_offset`. They expire again, as `metadataIsRepairedAfterExpiry` shows. |
 | No failure handler in a stream of history | [Fixed](bug-cold-stream-hangs-after-error.md) |
