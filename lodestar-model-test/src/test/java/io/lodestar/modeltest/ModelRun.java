@@ -9,6 +9,7 @@ import io.lodestar.modeltest.generator.RandomChoices;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.harness.RegionalSettings;
+import io.lodestar.modeltest.write.StalledCommitChecks;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -55,7 +56,8 @@ final class ModelRun {
   }
 
   /** Runs {@code seeds}, which must be of one group, and returns all failures. */
-  static List<SeedFailure> runSeeds(Path directory, List<Long> seeds, boolean usesPython)
+  static List<SeedFailure> runSeeds(
+      Path directory, List<Long> seeds, boolean usesPython, boolean stallsCommits)
       throws Exception {
     checkState(
         seeds.stream().map(ModelRun::getGroup).distinct().count() == 1,
@@ -69,7 +71,7 @@ final class ModelRun {
                 getServerRegion(seeds.getFirst(), Phase.HOT));
         var readers = new ReadSteps()) {
       readers.startEngines(cluster, usesPython);
-      return new ModelRun(cluster, seeds).runPhases(readers);
+      return new ModelRun(cluster, seeds).runPhases(readers, stallsCommits);
     } finally {
       originalSettings.applyToThisJvm();
     }
@@ -79,7 +81,7 @@ final class ModelRun {
     return Math.floorDiv(seed, GROUP_SIZE);
   }
 
-  private List<SeedFailure> runPhases(ReadSteps readers) {
+  private List<SeedFailure> runPhases(ReadSteps readers, boolean stallsCommits) {
     for (Phase nextPhase : Phase.values()) {
       var stopwatch = Stopwatch.createStarted();
       phase = nextPhase;
@@ -117,6 +119,14 @@ final class ModelRun {
               + "; "
               + failures.size()
               + " failures so far");
+    }
+    if (stallsCommits) {
+      tables.forEach(
+          (seed, table) ->
+              runStep(
+                  seed,
+                  "reads by time during stalled commits",
+                  random -> StalledCommitChecks.checkReadsByTime(table, random)));
     }
     executor.shutdownNow();
 

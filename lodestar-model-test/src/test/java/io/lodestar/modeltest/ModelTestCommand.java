@@ -31,7 +31,8 @@ public final class ModelTestCommand {
   private static long runGroup(List<Long> seeds) {
     try {
       Path directory = Files.createTempDirectory("lodestar-model-test");
-      List<SeedFailure> failures = ModelRun.runSeeds(directory, seeds, /* usesPython= */ true);
+      List<SeedFailure> failures =
+          ModelRun.runSeeds(directory, seeds, /* usesPython= */ true, /* stallsCommits= */ true);
       if (failures.isEmpty()) {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
       } else {

@@ -20,7 +20,10 @@ class RandomTablesIT {
     boolean usesPython = Boolean.getBoolean("model.python");
     assertThat(
             ModelRun.runSeeds(
-                directory, LongStream.range(0, SEED_COUNT).boxed().toList(), usesPython))
+                directory,
+                LongStream.range(0, SEED_COUNT).boxed().toList(),
+                usesPython,
+                /* stallsCommits= */ false))
         .isEmpty();
   }
 }

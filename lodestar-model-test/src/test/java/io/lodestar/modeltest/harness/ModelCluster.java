@@ -2,10 +2,13 @@ package io.lodestar.modeltest.harness;
 
 import io.lodestar.client.Lodestar;
 import io.lodestar.launcher.ClusterSpec;
+import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.ProcessCluster;
+import java.io.Closeable;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -26,6 +29,17 @@ public final class ModelCluster implements AutoCloseable {
 
   public void restartNodes(Map<String, String> settings, RegionalSettings regionalSettings) {
     processes.restartAll(_ -> createSpec(settings, regionalSettings));
+  }
+
+  /** Pauses all nodes but the one with {@code runningNodeId}, until the result is closed. */
+  public Closeable pauseOtherNodes(int runningNodeId) {
+    List<Integer> pausedIds =
+        processes.getNodes().stream()
+            .map(LocalNode::getId)
+            .filter(id -> id != runningNodeId)
+            .toList();
+    pausedIds.forEach(processes::pauseNode);
+    return () -> pausedIds.forEach(processes::resumeNode);
   }
 
   public String getServers() {

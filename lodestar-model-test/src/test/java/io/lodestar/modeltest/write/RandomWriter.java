@@ -54,7 +54,7 @@ public final class RandomWriter {
     return writer.name();
   }
 
-  private static void submitRandomWrites(
+  static void submitRandomWrites(
       RandomTable table, Random random, WriteInterface writer, int writeCount) {
     List<List<Operation>> writes = new ArrayList<>();
     List<Outcome> expected = new ArrayList<>();
