@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,22 +36,32 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Starts a new cluster in {@code directory}, and waits until it is ready. */
   public static ProcessCluster start(Path directory, ClusterSpec spec) {
-    return start(directory, spec, false);
+    return start(directory, spec, false, ProcessCluster::startAll);
   }
 
   /** As {@link #start}, with all traffic passing through {@link #getProxies}, for partitions. */
   public static ProcessCluster startWithProxies(Path directory, ClusterSpec spec) {
-    return start(directory, spec, true);
+    return start(directory, spec, true, ProcessCluster::startAll);
   }
 
-  private static ProcessCluster start(Path directory, ClusterSpec spec, boolean proxied) {
+  /** As {@link #start}, but waits only until the nodes listen. */
+  public static ProcessCluster startWithoutReadiness(Path directory, ClusterSpec spec) {
+    return start(
+        directory,
+        spec,
+        false,
+        cluster -> cluster.getNodes().forEach(node -> cluster.startNode(node.getId())));
+  }
+
+  private static ProcessCluster start(
+      Path directory, ClusterSpec spec, boolean proxied, Consumer<ProcessCluster> starter) {
     var cluster =
         new ProcessCluster(
             LocalCluster.create(directory, spec, LocalCluster.Lifetime.ATTACHED), proxied);
     try {
       cluster.addMissingProxies();
       cluster.startBlobStore();
-      cluster.startAll();
+      starter.accept(cluster);
     } catch (RuntimeException e) {
       cluster.close();
       throw e;

@@ -91,9 +91,13 @@ public final class ContinuousAuditor {
     savedAtNanos = getNanoTime();
   }
 
+  /** Lets the other replicas read this shard's agreements. */
+  public void registerRpcs() {
+    shard.getRpcServer().registerImmediate(AuditRpcs.GET_AGREEMENT, (r, _) -> getAgreement(r));
+  }
+
   /** Reads the stored progress, and then audits until the shard closes. */
   public void start() {
-    shard.getRpcServer().registerImmediate(AuditRpcs.GET_AGREEMENT, (r, _) -> getAgreement(r));
     if (!node.config().get(Settings.AUDIT_ENABLED)) {
       return;
     }

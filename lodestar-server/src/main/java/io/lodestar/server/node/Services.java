@@ -108,6 +108,7 @@ final class Services {
     var auditHistory = new ColdHistory(history.getReader(), auditExecutor, storage.loop());
     AuditService.attachShard(node, shard, auditHistory);
     var auditor = new ContinuousAuditor(node, shard, auditHistory, disk);
+    auditor.registerRpcs();
     auditor.start();
     auditors.add(auditor);
     return shard;

@@ -1,12 +1,18 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.audit.AuditStatus;
+import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.context.NodeContext;
+import io.lodestar.server.node.Node;
+import io.lodestar.server.rebuild.ColdHistory;
+import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.testkit.simulation.check.ItemKey;
@@ -22,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +82,44 @@ class AuditScenarioTest {
     // The altered row was never flushed.
     scenario.cluster.pollUntil(
         "the replica agrees again", () -> !getReplica(node, bucket).isDifferent());
+  }
+
+  @Test
+  void auditsContinueAfterUnexpectedFailure() {
+    Scenario scenario = createIdleScenario(Map.of("audit.interval", "2s"));
+    Node node = scenario.listFollowers().getFirst().getNode();
+    NodeContext context = node.findContext().orElseThrow();
+    Shard shard = node.getShards().getFirst();
+    var hasFailed = new AtomicBoolean();
+    var failingContext =
+        new NodeContext(
+            context.self(),
+            context.config(),
+            context.environment(),
+            context.memory(),
+            context.diskScheduler(),
+            context.controlLoop(),
+            context.clock(),
+            () -> {
+              checkState(hasFailed.getAndSet(true), "injected failure");
+              return context.metadata().get();
+            },
+            context.rpcServer(),
+            context.rpcClient(),
+            context.controller());
+    var history =
+        new ColdHistory(
+            node.findHistory().orElseThrow().getReader(), shard.getLoop(), shard.getLoop());
+    var auditor = new ContinuousAuditor(failingContext, shard, history, new MemoryDisk());
+    shard.getLoop().execute(auditor::start);
+    scenario.cluster.pollUntil("a step fails", hasFailed::get);
+    long failureMicros = scenario.simulation.getTrueTimeMicros();
+
+    scenario.runMillis(30_000);
+
+    assertThat(auditor.getStatus().replicas())
+        .isNotEmpty()
+        .allMatch(replica -> replica.agreementMicros() > failureMicros);
   }
 
   @Test
