@@ -5,5 +5,7 @@ Status: open.
 - **Found by** a developer (a model) of the [index transfer](index-transfer.md).
 - **Symptom:** An interrupted copy discards its staged ranges instead of resuming. The repeated copy completes.
 - **Cause:** A staged range needs the changes since it was copied. Once the peers have cut their logs, only history has them.
-- **Possible fix:** Copy only the ranges that are older than the log's start again, or keep them until history is readable. Both are untried.
+- **Why the range cannot be used:** It has the rows as of offset N, and the logs start above N. During the outage no node has the changes between the two, and a peer's index keeps no record of deletes, so the range must be read from a peer again.
+  Keeping it would leave the replica without an index for the whole outage, whereas the repeated copy needs no blob store. No answer is wrong either way.
+- **Possible gain:** Ranges that are newer than the log's start could be kept. That saves only time, needs the removal of single ranges from the staging area, and is untried.
 - **Test:** `RebuildTest.keepsStagedRangeAfterLogCutWhileBlobStoreIsDown` is expected to fail. `keepsStagedRangeAfterLogCut` passes without the outage.

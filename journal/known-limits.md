@@ -49,7 +49,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Revocation needs restarts; presigned URLs and node connections outlive credentials, which expire by wall clocks; outside engines bypass grants; conditions reveal rows; `--set` shows a secret; no encryption at rest, rate limit or audit log | Break no promise; see [security](../docs/security.md) |
 | **Eased tests** | |
 | Larger files in the cut-link seeds | [Fixed](bug-small-files-exceed-lag.md), and the test is restored |
-| The model-based test avoids known wrong answers | Restored for [Python's filters](bug-python-row-filter-wrong-rows.md) and [exports](bug-sql-casts-values.md). It still restricts Iceberg's Java reader, and injects no faults. |
+| The model-based test avoids known wrong answers | Restored for [Python's filters](bug-python-row-filter-wrong-rows.md) and [exports](bug-sql-casts-values.md). It still restricts Iceberg's Java reader, and its only fault is a pause. |
 | Restrictions of the full-disk schedule | [Open](bug-full-disks-block-new-leader.md) |
 | Three failing seeds were not in CI | Fixed: [no leader](bug-survivor-without-replica-starts-no-log.md), [unknown key](bug-reused-key-block-numbers.md), [slow disk](bug-simulated-disk-stays-slow.md) |
 | The promise check accepts a refused `confirm-disk`, and a reader's failure after a declared loss | The first is [fixed](bug-new-table-blocks-recovery.md) for new tables, and the second [fixed](bug-declared-loss-refuses-valid-position.md) for logs that are proven complete. The check still accepts both. |
@@ -100,7 +100,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | `createTable` answers `UNAVAILABLE` after it has created the table | [Fixed](bug-created-table-reported-unavailable.md) |
 | The repair of a lost head revives expired changes | Breaks no promise: retention is a minimum, and the substitute has all files of those changes and its own `earliest_offset`. They expire again, as `metadataIsRepairedAfterExpiry` shows. |
 | No failure handler in a stream of history | [Fixed](bug-cold-stream-hangs-after-error.md) |
-| No failure handler in the continuous audit | It now logs a failure and continues. No input that causes one is known, so there is no test. |
+| No failure handler in the continuous audit | It now logs a failure and continues. `AuditScenarioTest.auditsContinueAfterUnexpectedFailure` injects one. |
 | The creation of a restored table releases its pins early | [Fixed](bug-creation-releases-pins-early.md) |
 | A restore that never ends blocks the expiry of dropped tables | [Fixed](bug-stalled-restore-blocks-expiry.md) |
 | No advice for a sole replica after its disk was replaced | [Fixed](bug-lost-sole-replica-has-no-advice.md) |

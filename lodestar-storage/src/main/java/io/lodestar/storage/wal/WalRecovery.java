@@ -73,11 +73,12 @@ final class WalRecovery {
     }
     witness.migrateLegacyFile(this::hasStartId);
     WalId.Value walId = segments.isEmpty() ? null : files.getWalId().readId();
+    boolean isUpgrade = walId == null && !segments.isEmpty();
     Witness.State stateAtPath = witness.read();
     Witness.State ownState =
         stateAtPath != null && isConfirmedBy(stateAtPath)
             ? stateAtPath
-            : witness.readStateById(walId);
+            : witness.readStateById(isUpgrade ? witness.readUpgradedId() : walId);
     witness.claimOwner();
     witness.recordStart(
         segments.isEmpty()
@@ -106,6 +107,9 @@ final class WalRecovery {
             isReplacement || walId == null ? startId : walId.id(), witness.getPathHash());
     if (!newId.equals(walId)) {
       walId = files.getWalId().replaceId(newId);
+    }
+    if (isUpgrade && provenStartId != 0) {
+      witness.recordUpgrade(newId);
     }
     Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement);
 

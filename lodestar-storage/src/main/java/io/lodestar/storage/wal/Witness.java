@@ -251,6 +251,32 @@ public final class Witness {
   }
 
   /**
+   * Records {@code walId} as the successor of the owner's WALs without an id. The upgraded WAL must
+   * have been proven, since a trial on a copy must not make the original count as lost.
+   */
+  synchronized void recordUpgrade(WalId.Value walId) throws IOException {
+    Witness upgrade = findUpgradeRecord();
+    if (upgrade != null) {
+      upgrade.write(new State(walId.id(), walId.pathHash()));
+      upgrade.close();
+    }
+  }
+
+  /** Returns the id of the last {@link #recordUpgrade} since the boot, or null. */
+  synchronized WalId.@Nullable Value readUpgradedId() throws IOException {
+    Witness upgrade = findUpgradeRecord();
+    State state = upgrade == null ? null : upgrade.read();
+    return state == null ? null : new WalId.Value(state.startId(), (int) state.position());
+  }
+
+  /** The record has a witness's format, with the path hash in place of the position. */
+  private @Nullable Witness findUpgradeRecord() {
+    return disabled || ownerFile == null
+        ? null
+        : new Witness(disk, ownerFile.resolveSibling(ownerFile.getFileName() + "-upgrade"));
+  }
+
+  /**
    * Sets the id under which the following syncs are recorded.
    *
    * @param isReplacement whether the WAL is empty or has lost data

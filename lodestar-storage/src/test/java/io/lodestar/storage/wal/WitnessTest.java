@@ -6,6 +6,7 @@ import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +158,40 @@ class WitnessTest {
   }
 
   @Test
+  void backupFromBeforeTheUpgradeHasLostDataAtAnotherPath() throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    deleteWalId();
+    MemoryDisk backup = fixture.disk.copy();
+    openAtOriginalPath();
+    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
+    fixture.sync();
+    MemoryDisk original = fixture.disk;
+
+    fixture.disk = backup;
+    openAtPath("/shm/copy");
+    assertThat(fixture.wal.hasLostData()).as("the backup has lost data").isTrue();
+
+    fixture.disk = original;
+    openAtOriginalPath();
+    assertThat(fixture.wal.hasLostData()).as("the original has lost data").isFalse();
+  }
+
+  @Test
+  void trialUpgradesOfCopiesLeaveTheOriginalUsable() throws IOException {
+    deleteWalId();
+    MemoryDisk original = fixture.disk;
+    fixture.witnessDisk = new MemoryDisk();
+
+    for (String path : List.of("/shm/first", "/shm/second", "/shm/data")) {
+      fixture.disk = original.copy();
+      openAtPath(path);
+      assertThat(fixture.wal.hasLostData()).as("the loss at %s", path).isFalse();
+      markCurrent(fixture);
+    }
+  }
+
+  @Test
   void originalIsOnlyUnprovenAfterStartOnItsBackup() throws IOException {
     openAtOriginalPath();
     markCurrent(fixture);
@@ -230,6 +265,15 @@ class WitnessTest {
     markCurrent(fixture);
     fixture.disk = original;
     openAtOriginalPath();
+  }
+
+  /** Earlier releases wrote no id. */
+  private void deleteWalId() throws IOException {
+    for (String name : fixture.disk.listDirectory(WalFixture.DIRECTORY)) {
+      if (name.endsWith(".id")) {
+        fixture.disk.deleteFile(WalFixture.DIRECTORY.resolve(name));
+      }
+    }
   }
 
   private void openAtOriginalPath() throws IOException {
