@@ -409,6 +409,13 @@ class HttpApiIT {
     String position = resumed.getLast().get("position").asText();
     assertThat(position).matches("0:2,table:[-0-9a-f]{36},epoch:0");
     assertThat(send(newRequest(1, "stream/changes?from=" + position)).body()).contains(position);
+    for (String follow : List.of("false", "true")) {
+      String otherEpoch = position.replace("0:2,", "0:0,").replace("epoch:0", "epoch:3");
+      assertError(
+          newRequest(1, "stream/changes?follow=" + follow + "&from=" + otherEpoch),
+          409,
+          "the position is from epoch 3");
+    }
     createTable("other_stream");
     assertError(
         newRequest(1, "other_stream/changes?from=" + position),

@@ -3,8 +3,11 @@ package io.lodestar.client.internal.query;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanPlan;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.stream.PositionVerifier;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
@@ -88,9 +91,32 @@ public record ChangeQuery(
             .withColumns(columns);
     try (ChangeStream stream = table.openStream(options)) {
       if (!fromSnapshot) {
+        if (readerName != null || start instanceof StreamStart.AtOffsets) {
+          verifyPosition(table, stream.getPositions());
+        }
         sink.begin(FIELD_NAMES);
       }
       emitStream(table, stream, sink, formatter);
+    }
+  }
+
+  /**
+   * Refuses a position of a lost epoch before the sink has begun, while HTTP can still give a
+   * status. The stream verifies it again, and handles any other failure.
+   */
+  private static void verifyPosition(Table table, TablePosition position) {
+    TableContext context = getContext(table);
+    try {
+      context
+          .getClient()
+          .await(
+              () ->
+                  PositionVerifier.verifyWithLeaders(
+                      context, position, List.copyOf(position.keySet())));
+    } catch (LodestarException e) {
+      if (e.getCode() == ErrorCode.FAILED_PRECONDITION) {
+        throw e;
+      }
     }
   }
 
