@@ -1,9 +1,12 @@
 # A bucket stays down if no survivor has a log and one has lost its disk
 
-Status: open.
+Status: open if the wiped node starts, or restarts, after the declaration.
 
 - **Found by** a developer (a model) who worked on [empty disks](empty-disks.md).
 - **Symptom:** One replica never had a log, one is wiped, and the third is declared lost. The controller recovers, but the bucket has no leader a minute later.
-- **Cause:** `LogReplacement` needs proof that no survivor ever had a log, since one that had may have moved the group elsewhere. A wiped replica cannot give it.
-- **Rejected by reasoning:** Answers from all nodes do not replace that proof. The wiped node may have led alone after the declaration, so one start without its volume would drop acknowledged writes and could reuse an epoch's number. A fix needs proof that the declaration followed the wipe, and none is stored.
-- **Test:** `NewTableScenarioTest.survivorsWithoutLogStartNewLogAlthoughOneIsWiped` is expected to fail.
+- **Cause:** `LogReplacement` needs proof that no survivor ever had a log. The wiped node may have led alone after the declaration, so a new log would drop writes that no declaration covers, and could reuse an epoch's number.
+- **Fix:** Leading after a declaration needs an answer that names the lost node from every survivor. An intact survivor's answer to the wiped node's present process that does not name it therefore proves that the wipe came first. The new log then starts, if no other survivor is wiped.
+- **What the fix exposed:** [The former disk may return](bug-returning-disk-conflicts-with-new-epoch.md).
+- **Why the rest stays:** If the other survivor knew of the loss first, it holds the same state as when the wiped node led alone, acknowledged writes and then started without its volume. Only another declaration can give those up.
+- **Tests:** `NewTableScenarioTest.survivorsWithoutLogStartNewLogAlthoughOneIsWiped` failed before the fix. `survivorThatIsWipedAfterTheDeclarationStartsNewLog` is expected to fail.
+- **Cost:** None.

@@ -4,7 +4,9 @@ import io.lodestar.raft.Message.RecoveryResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Starts a new log for a group whose only logs were on lost nodes.
@@ -20,6 +22,9 @@ final class LogReplacement {
   /** Nodes that may have been told that this replica has no log, and may act on that. */
   private final Set<Integer> requesters = new TreeSet<>();
 
+  /** By node, the lost nodes in its first answer to this process that showed an intact disk. */
+  private final Map<Integer, List<Integer>> initialLostNodes = new TreeMap<>();
+
   LogReplacement(ReplicaState state) {
     this.state = state;
   }
@@ -33,6 +38,9 @@ final class LogReplacement {
 
   /** Forgets a requester that answers from the tombstone of a replica without a log. */
   void onRecoveryResponse(int nodeId, RecoveryResponse response) {
+    if (!response.dataLost()) {
+      initialLostNodes.putIfAbsent(nodeId, response.lostNodes());
+    }
     if (response.recreatedVersion() == 0 && response.latest().voters().isEmpty()) {
       requesters.remove(nodeId);
     }
@@ -40,6 +48,27 @@ final class LogReplacement {
 
   Set<Integer> getRequesters() {
     return requesters;
+  }
+
+  /**
+   * Returns true if this replica's lost log is covered by the declared loss. That holds if no other
+   * survivor ever had a log, and one of them learned of a lost host only after this process began.
+   * The former disk cannot have led since that loss, which needs an answer that names it from every
+   * survivor. No answer may contain a configuration.
+   */
+  boolean isOwnLossDeclared(Map<Integer, RecoveryResponse> answers) {
+    List<Integer> survivors = state.membership.getSurvivors();
+    List<Integer> others = survivors.stream().filter(nodeId -> nodeId != state.selfId).toList();
+    List<Integer> lostHosts =
+        Stream.concat(state.placement.voters().stream(), state.placement.leaving().stream())
+            .filter(state.context.getLostNodes()::contains)
+            .toList();
+    return state.dataLost
+        && survivors.contains(state.selfId)
+        && others.stream().allMatch(nodeId -> hasNeverHadLog(answers, nodeId))
+        && others.stream()
+            .anyMatch(
+                nodeId -> !initialLostNodes.getOrDefault(nodeId, lostHosts).containsAll(lostHosts));
   }
 
   /** Returns true if this replica must start the log. No answer may contain a configuration. */

@@ -154,6 +154,9 @@ final class Recovery {
         replacement.startLog();
         bound = TermAndIndex.EMPTY;
         clearMarkIfCaughtUp();
+      } else if (roundOpen && listMembers().isEmpty() && replacement.isOwnLossDeclared(answers)) {
+        state.dataLost = false;
+        state.saveHardState();
       } else if (roundOpen) {
         // A node that has answered may since have learned that an awaited one was removed.
         sendRequests();
@@ -180,6 +183,18 @@ final class Recovery {
     if (roundOpen && !answers.containsKey(nodeId) && contactedNodes.add(nodeId)) {
       sendRequest(nodeId);
     }
+  }
+
+  /**
+   * Returns true if the group has committed an epoch that this log lacks. The disk may have been
+   * replaced at that time, and so hold entries as committed that the epoch has overwritten.
+   */
+  boolean showsMissedEpoch(RecoveryResponse response) {
+    return roundOpen
+        && response.nonce() == nonce
+        && (state.unproven || state.dataLost)
+        && state.log.getLastIndex() > 0
+        && response.committed().epoch() > state.membership.getLatest().epoch();
   }
 
   void onResponse(int nodeId, RecoveryResponse response) {

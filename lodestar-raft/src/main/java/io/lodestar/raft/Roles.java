@@ -194,13 +194,21 @@ final class Roles {
         && state.log.getLastIndex() > 0
         && !state.membership.getLatest().isMember(state.selfId)
         && state.membership.isQuorumReduced()) {
-      state.discardLog();
-      follower.forgetMatch();
-      recovery.restart();
+      discardLog();
     }
   }
 
+  private void discardLog() {
+    state.discardLog();
+    follower.forgetMatch();
+    recovery.restart();
+  }
+
   private void onRecoveryResponse(int senderId, RecoveryResponse response) {
+    if (recovery.showsMissedEpoch(response)) {
+      discardLog();
+      return;
+    }
     long previousTerm = state.term;
     boolean participated = recovery.canParticipate();
     recovery.onResponse(senderId, response);

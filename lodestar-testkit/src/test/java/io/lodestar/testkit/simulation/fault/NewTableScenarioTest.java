@@ -92,10 +92,10 @@ class NewTableScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "wiped-survivor-blocks-new-log", symptom = "the bucket's leader")
   void survivorsWithoutLogStartNewLogAlthoughOneIsWiped() {
     Workload workload = createTableThatSecondStoresOnlyAsMetadata(second::kill);
     SimulatedNode wiped = cluster.getNode(1);
+    MemoryDisk original = wiped.getDisk();
     third.destroy();
     wiped.replaceDisk(new MemoryDisk());
     wiped.start();
@@ -108,6 +108,32 @@ class NewTableScenarioTest {
     long groupId = workload.getGroupId(0);
     assertThat(cluster.findLeader(GroupIds.CONTROLLER)).isPresent();
     assertThat(List.of(wiped, second)).allMatch(node -> node.findReplica(groupId).isPresent());
+    assertThat(cluster.findLeader(groupId)).as("the bucket's leader").isPresent();
+    assertThat(second.listBuckets()).allMatch(bucket -> bucket.getEpoch().number() >= 10_000);
+
+    wiped.replaceDisk(original);
+    wiped.start();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.findLeader(groupId)).as("the leader after the disk's return").isPresent();
+    assertThat(wiped.listBuckets()).allMatch(bucket -> bucket.getEpoch().number() >= 10_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "wiped-survivor-blocks-new-log", symptom = "the bucket's leader")
+  void survivorThatIsWipedAfterTheDeclarationStartsNewLog() {
+    Workload workload = createTableThatSecondStoresOnlyAsMetadata(second::kill);
+    SimulatedNode wiped = cluster.getNode(1);
+    third.destroy();
+    wiped.replaceDisk(new MemoryDisk());
+    second.start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    declareLost(workload, third.getId());
+    wiped.start();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    long groupId = workload.getGroupId(0);
+    assertThat(cluster.findLeader(GroupIds.CONTROLLER)).isPresent();
     assertThat(cluster.findLeader(groupId)).as("the bucket's leader").isPresent();
   }
 
