@@ -3,6 +3,8 @@ package io.lodestar.server.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
@@ -119,16 +121,19 @@ public final class MemberRegistry {
         });
   }
 
-  /** Fails for an empty mount point. A store of release 0.2.0 has tables, but no identity yet. */
-  public CompletableFuture<Empty> checkMounted(UUID clusterId) {
+  /**
+   * Fails for an empty mount point or another cluster's store. A store of release 0.2.0 has no
+   * identity yet, and is recognized by one of the cluster's tables.
+   */
+  public CompletableFuture<Empty> checkMounted(ClusterMetadata metadata) {
+    UUID clusterId = metadata.clusterId();
     return Futures.callBlocking(
         executor,
         loop,
         () -> {
           if (new StoreIdentity(blobs, clusterId).findStoreId() == null
               && !blobs.exists(getCreationName(clusterId))
-              && Iterables.isEmpty(blobs.list(HistoryStore.NAME_DIRECTORY))
-              && Iterables.isEmpty(blobs.list(TableStore.TABLE_DIRECTORY))) {
+              && metadata.tables().values().stream().noneMatch(table -> isStored(table.info()))) {
             throw new IOException(blobs + " lacks the identity of cluster " + clusterId);
           }
           return Empty.INSTANCE;
@@ -149,6 +154,13 @@ public final class MemberRegistry {
   /** Returns the absolute location of a cluster's records, for messages. */
   public String getLocation(UUID clusterId) {
     return blobs.getLocation(getDirectory(clusterId));
+  }
+
+  private boolean isStored(TableInfo table) {
+    return !Iterables.isEmpty(blobs.list(TableStore.TABLE_DIRECTORY + "/" + table.uuid()))
+        || new HistoryStore(blobs, /* cacheBytes= */ 0)
+            .findTables(table.name())
+            .contains(table.uuid());
   }
 
   private static String getCreationName(UUID clusterId) {

@@ -63,6 +63,10 @@ final class Joiner {
   private final long startNanos;
   private int attemptCount;
   private boolean hasRequestedJoin;
+  private boolean hasRecordedCreation;
+
+  /** Whether a node that the last attempt asked did not answer. */
+  private boolean hasMissingAnswer;
 
   /** {@code identity} is null, unless only the node's copy of the metadata is missing. */
   Joiner(
@@ -99,11 +103,17 @@ final class Joiner {
   }
 
   /**
-   * Returns whether the node was a member with another disk before it obtained {@code metadata}.
-   * The first version cannot change until every founder has stored it.
+   * Returns whether the node may have been a member with another disk before it obtained {@code
+   * metadata}. The first version cannot change until every founder has stored it, but a seed that
+   * has not answered may have a later one.
    */
-  boolean hasRejoined(ClusterMetadata metadata) {
-    return identity == null && !hasRequestedJoin && metadata.version() > 1;
+  boolean mayHaveRejoined(ClusterMetadata metadata) {
+    return identity == null && !hasRequestedJoin && (metadata.version() > 1 || hasMissingAnswer);
+  }
+
+  /** Returns whether this node, as a sole seed, has created the cluster and recorded that. */
+  boolean hasRecordedCreation() {
+    return hasRecordedCreation;
   }
 
   private void startAttempt() {
@@ -200,6 +210,7 @@ final class Joiner {
 
   private CompletableFuture<ClusterMetadata> chooseCluster(
       List<Description> descriptions, List<CompletableFuture<Description>> calls) {
+    hasMissingAnswer = calls.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
     Set<UUID> clusterIds =
         Stream.concat(
                 descriptions.stream().map(Description::clusterId),
@@ -242,6 +253,7 @@ final class Joiner {
                 RpcError.UNAVAILABLE,
                 "a sole seed must record its new cluster in 'blob.location': " + failure);
           }
+          hasRecordedCreation = true;
           return created;
         });
   }

@@ -209,13 +209,13 @@ public final class Node {
       return completedFuture(stored.metadata());
     }
     var joiner = new Joiner(config, resources.environment().getNetwork(), loop, registry, identity);
-    return joiner
-        .joinCluster()
-        .thenCompose(metadata -> storeMembership(metadata, joiner.hasRejoined(metadata)));
+    return joiner.joinCluster().thenCompose(metadata -> storeMembership(metadata, joiner));
   }
 
   private CompletableFuture<ClusterMetadata> storeMembership(
-      ClusterMetadata metadata, boolean hasRejoined) {
+      ClusterMetadata metadata, Joiner joiner) {
+    boolean hasRejoined = joiner.mayHaveRejoined(metadata);
+    boolean hasRecordedCreation = joiner.hasRecordedCreation();
     // A node that returns with a new disk keeps its shard count, by which its peers address it.
     NodeInfo joined = requireNonNull(metadata.findMember(self.address()));
     var identity =
@@ -227,6 +227,9 @@ public final class Node {
             () -> {
               if (hasRejoined) {
                 store.recordDataLoss();
+              }
+              if (hasRecordedCreation) {
+                store.writeCreationLocation(config.get(Settings.BLOB_LOCATION));
               }
               store.writeMetadata(metadata);
               store.writeIdentity(identity);

@@ -9,6 +9,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
@@ -97,11 +98,13 @@ final class SoleControllerVerifier {
 
   /**
    * A cluster without tables may have changed its 'blob.location'. Like a sole seed with an empty
-   * disk, it can then only listen for its peers.
+   * disk, it can then only listen for its peers. At the location of its creation, it must find the
+   * record of that.
    */
   private CompletableFuture<Empty> checkMounted() {
-    CompletableFuture<Empty> mounted = registry.checkMounted(cache.getMetadata().clusterId());
+    CompletableFuture<Empty> mounted = registry.checkMounted(cache.getMetadata());
     return cache.getMetadata().tables().isEmpty()
+            && !node.config().get(Settings.BLOB_LOCATION).equals(cache.getCreationLocation())
         ? mounted.exceptionallyCompose(
             _ -> Futures.sleep(node.controlLoop(), SeedAnnouncer.LISTENING_NANOS))
         : mounted;

@@ -29,7 +29,7 @@ class FormerSoleVoterScenarioTest {
   private final SimulatedNode first = cluster.getNode(1);
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "unmounted blob store", "earlier release"})
+  @ValueSource(strings = {"none", "unmounted blob store", "foreign blob store", "earlier release"})
   void backupFromBeforeTheClusterGrewLeadsNothing(String otherFault) throws IOException {
     workload.writeToEveryBucket();
     MemoryDisk backup = first.getDisk().copy();
@@ -67,7 +67,11 @@ class FormerSoleVoterScenarioTest {
       backup.deleteFile(Path.of("/data/metadata-version"));
     }
     if (!otherFault.equals("none")) {
-      first.mountBlobs(new MemoryFileIO());
+      var volume = new MemoryFileIO();
+      if (otherFault.equals("foreign blob store")) {
+        volume.openStore().write("names/other/" + new UUID(7, 7), new byte[0]);
+      }
+      first.mountBlobs(volume);
     }
     cluster.partitionFromNodes(first);
     first.start();
@@ -88,22 +92,31 @@ class FormerSoleVoterScenarioTest {
   }
 
   @Test
-  void backupWithoutTablesHearsItsPeersWithoutBlobStore() {
-    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ false);
+  void backupWithoutTablesHearsItsPeersWithoutBlobStore() throws IOException {
+    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ false, /* knowsLocation= */ false);
+  }
+
+  @Test
+  void backupWithoutTablesWaitsForUnreachablePeersWithoutBlobStore() throws IOException {
+    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ true, /* knowsLocation= */ true);
   }
 
   @Test
   @ExpectedFailure(bug = "sole-voter-trusts-empty-registry", symptom = "the old disk leads")
-  void backupWithoutTablesWaitsForUnreachablePeersWithoutBlobStore() {
-    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ true);
+  void backupWithoutTablesWaitsForUnreachablePeersAtUnknownBlobLocation() throws IOException {
+    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ true, /* knowsLocation= */ false);
   }
 
-  private static void assertBackupWithoutTablesDoesNotLead(boolean isPartitioned) {
+  private static void assertBackupWithoutTablesDoesNotLead(
+      boolean isPartitioned, boolean knowsLocation) throws IOException {
     var simulation = new Simulation(1);
     var cluster = new SimulatedCluster(simulation, 1, Map.of());
     cluster.awaitHealthy();
     SimulatedNode seed = cluster.getNode(1);
     MemoryDisk backup = seed.getDisk().copy();
+    if (!knowsLocation) {
+      backup.deleteFile(Path.of("/data/creation"));
+    }
     cluster.addNodeThroughSoleSeed();
     cluster.addNodeThroughSoleSeed();
     cluster.pollUntil("the controller has three replicas", () -> cluster.isFullyReplicated(3));
@@ -139,6 +152,23 @@ class FormerSoleVoterScenarioTest {
     assertThat(cluster.findLeader(workload.getGroupId(0)))
         .as("the rebooted bucket's leader")
         .isPresent();
+  }
+
+  @Test
+  void storeOfEarlierReleaseIsRecognizedByItsTable() {
+    workload.writeToEveryBucket();
+    simulation.runFor(Duration.ofSeconds(8));
+    first.cutPower(/* keepsWitness= */ false);
+    cluster
+        .getBlobs()
+        .getObjects()
+        .keySet()
+        .removeIf(location -> location.contains("/members/") || location.contains("/clusters/"));
+
+    first.start();
+
+    cluster.pollUntil(
+        "the controller has a leader", () -> cluster.findLeader(GroupIds.CONTROLLER).isPresent());
   }
 
   @Test

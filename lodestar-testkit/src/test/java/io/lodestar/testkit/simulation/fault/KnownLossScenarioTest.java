@@ -3,8 +3,10 @@ package io.lodestar.testkit.simulation.fault;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.client.Lodestar;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.replication.Replica;
@@ -14,11 +16,14 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Two of three nodes acknowledge writes and then lose them, which their witnesses expose. */
@@ -140,6 +145,67 @@ class KnownLossScenarioTest {
   }
 
   @Test
+  void emptyDiskThatGetsTheFirstMetadataFromOutdatedSeedDoesNotStartBucket() throws IOException {
+    SimulatedNode first = cluster.getNode(1);
+    SimulatedNode outdated = cluster.getNode(2);
+    MemoryDisk firstVersion = copyFirstMetadata(outdated.getDisk());
+    cluster.awaitHealthy();
+    outdated.cutPower(/* keepsWitness= */ false);
+    outdated.replaceDisk(firstVersion);
+    simulation.runFor(Duration.ofSeconds(8));
+    cluster
+        .startClient(SimulatedCluster.TIMEOUT, first)
+        .client()
+        .createTableAsync(
+            TableSpec.of("items", Schema.parse("id INT", "id"))
+                .withBucketCount(2)
+                .withReplicaCount(1));
+    simulation.runUntil(
+        "the replica opens", SimulatedCluster.TIMEOUT, () -> !third.listBuckets().isEmpty());
+    first.kill();
+    long groupId = third.listBuckets().getFirst().getGroupId();
+    cluster.pollUntil(
+        "the bucket has committed an entry",
+        () -> third.findReplica(groupId).orElseThrow().getCommitIndex() > 0);
+
+    third.cutPower(/* keepsWitness= */ false);
+    third.replaceDisk(new MemoryDisk());
+    outdated.start();
+    third.start();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(third.findMetadata().orElseThrow().version()).isEqualTo(1);
+    first.start();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(third.findReplica(groupId)).isPresent();
+    assertThat(cluster.findLeader(groupId)).as("the emptied bucket serves").isEmpty();
+  }
+
+  @Test
+  void tablesThatAreCreatedDuringDiskReplacementServe() {
+    cluster.awaitHealthy();
+    Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT, cluster.getNode(1)).client();
+    third.replaceDisk(new MemoryDisk());
+    List<CompletableFuture<?>> creations = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      if (index == 5) {
+        third.start();
+      }
+      creations.add(
+          client.createTableAsync(
+              TableSpec.of("items" + index, Schema.parse("id INT", "id"))
+                  .withBucketCount(3)
+                  .withReplicaCount(1)));
+      simulation.runFor(Duration.ofMillis(index));
+    }
+    creations.forEach(
+        creation -> simulation.await("a table exists", SimulatedCluster.TIMEOUT, creation));
+
+    cluster.awaitHealthy();
+    assertThat(third.listBuckets()).isNotEmpty();
+  }
+
+  @Test
   void soleSurvivorDoesNotWaitForForgottenNodeAfterReboot() {
     Workload workload = Workload.createOnHealthyCluster(cluster, 1, 3);
     UUID clusterId = third.findMetadata().orElseThrow().clusterId();
@@ -198,6 +264,22 @@ class KnownLossScenarioTest {
 
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(cluster.findLeader(GroupIds.CONTROLLER)).as("the controller's leader").isPresent();
+  }
+
+  /** Returns the disk of a founder that stopped right after it had joined. */
+  private static MemoryDisk copyFirstMetadata(MemoryDisk source) throws IOException {
+    Path metadataFile = Path.of("/data/metadata");
+    Path identityFile = Path.of("/data/identity");
+    var records = new ByteReader(source.readFile(metadataFile));
+    records.readInt();
+    records.readSizedBytes();
+    records.readInt();
+    var disk = new MemoryDisk();
+    disk.createDirectories(Path.of("/data"));
+    disk.writeFileAtomically(
+        metadataFile, Arrays.copyOf(records.getArray(), records.getPosition()));
+    disk.writeFileAtomically(identityFile, source.readFile(identityFile));
+    return disk;
   }
 
   private void declareLost(Workload workload, List<SimulatedNode> nodes) {
