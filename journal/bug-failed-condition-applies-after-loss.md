@@ -11,6 +11,9 @@ The survivor's disk is the same in a second case: its entry reached the others, 
 Discarding the tail would lose that write although a survivor holds it, and only the lost nodes knew which case it was. Where history shows that the tail was replaced, the survivor already discards it.
 The client could report every failed condition after a failover as an unknown outcome, but that would break the promise that a retry gets the original result, in every failover and without any loss.
 
+Checked again: to hold in both cases, the table would have to keep the write in one and lack it in the other, from the same disk and blob store. Only the client saw the difference, and it may have ended.
+Delaying the answer until all replicas have the failed attempt would close it, but no conditional write could then be refused while one node is down.
+
 After a lost majority, check the rows of conditional writes from the time of the fault.
 
 `IdempotencyScenarioTest.writeWhoseConditionFailedIsAbsentAfterLossOfMajority` is expected to fail. The reproduction was not run again.

@@ -15,6 +15,8 @@ That was not built, since it changes the first start of every single-node server
 A second review found no other evidence. A rebuilt machine has no witness, and a witness beside an empty disk and store is also what a deliberate new start at the same path leaves.
 Another cluster's identity or tables in the store are what the documented restore into a new cluster finds.
 
+**Why no other fix is possible.** The settings, the empty disk, the empty store and the silence are all of the seed's inputs, and equal those of the documented first start, which must create a cluster. A longer wait only needs a longer partition.
+
 **Tests.** `BootstrapTest.soleSeedWithEmptyDiskAndEmptyStoreRejoinsItsCluster` failed before the fix, and the reproduction passes.
 `soleSeedWithEmptyDiskAndEmptyStoreWaitsForUnreachablePeers` is the expected failure.
 

@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix:** A node that rejoins with an empty disk, or finds an old or damaged WAL, creates the file `data-loss`. Until it has current metadata, a replica that it lacks then counts as lost even if the bucket is new (`TableWatermark.recordPossibleLoss`).
 - **Rejected:** Acknowledging no write before the controller knows of a leader, which makes the first write depend on the controller.
 - **Test:** `KnownLossScenarioTest.emptyDisksDoNotStartBucketWhoseLeaderTheControllerMissed` failed before the fix.
-- **Cost:** The node cannot tell such a bucket from one that was placed on it while its disk was being replaced. If that holds for a majority, as with one replica, the new table must be dropped and created again.
+- **Cost:** The node cannot tell such a bucket from one that was placed on it in the moment before it stopped. Later tables avoid the node until its metadata is current (`tablesThatAreCreatedDuringDiskReplacementServe`). If that holds for a majority, as with one replica, the new table must be dropped and created again.
