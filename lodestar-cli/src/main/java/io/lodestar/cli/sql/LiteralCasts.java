@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds the types that an unoptimized plan gives to the quoted literals of a statement. */
 final class LiteralCasts {
@@ -62,7 +63,19 @@ final class LiteralCasts {
                 .contentsByColumn
                 .get(column)
                 .forEach(content -> casts.uses.add(new LiteralUse(NO_TOKEN, content, type))));
+    ConstantLineage.visitComparedCasts(plans, casts::collectColumnUses);
     return casts.uses;
+  }
+
+  /** The cast of a join with USING has no location, and that of a subquery has its parenthesis. */
+  private void collectColumnUses(JsonNode cast, Set<String> contents) {
+    boolean isSubquery =
+        cast.at("/child/alias").asText().equals("SUBQUERY")
+            && statement.getToken(findTokenIndex(cast)).isAnyOf("(");
+    if (isSubquery || !cast.path("query_location").canConvertToLong() || isImplicitCast(cast)) {
+      String type = formatType(cast.path("return_type"));
+      contents.forEach(content -> uses.add(new LiteralUse(NO_TOKEN, content, type)));
+    }
   }
 
   private void collectUses(JsonNode node, String fieldName) {
@@ -116,12 +129,12 @@ final class LiteralCasts {
         expression.path("query_location").asLong(-1), NO_TOKEN);
   }
 
-  private static boolean isTextConstant(JsonNode node) {
+  static boolean isTextConstant(JsonNode node) {
     return node.path("expression_class").asText().equals("BOUND_CONSTANT")
         && node.at("/value/type/id").asText().equals(TEXT_TYPE);
   }
 
-  private static boolean isTextColumn(JsonNode node) {
+  static boolean isTextColumn(JsonNode node) {
     return node.path("expression_class").asText().equals("BOUND_REF")
         && node.at("/return_type/id").asText().equals(TEXT_TYPE);
   }

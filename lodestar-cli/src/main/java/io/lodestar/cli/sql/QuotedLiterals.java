@@ -57,8 +57,14 @@ final class QuotedLiterals {
         statement.getToken(0).isAnyOf("CREATE") ? statement.findOuterToken("AS") + 1 : 0;
     SqlText query = statement.withTokens(queryIndex, Map.of());
     SqlText probe = DynamicPivots.listValues(database.getConnection(), query);
-    JsonNode plans =
-        KeyFilters.serializePlan(database, probe.text(), /* isOptimized= */ false).path("plans");
+    JsonNode plans = fetchPlans(database, probe);
+    if (plans.isEmpty()) {
+      SqlText withoutScans = CsvScans.replaceScans(database.getConnection(), probe);
+      if (findCandidates(withoutScans).size() == findCandidates(probe).size()) {
+        plans = fetchPlans(database, withoutScans);
+        probe = plans.isEmpty() ? probe : withoutScans;
+      }
+    }
     List<Integer> probeIndexes = findCandidates(probe);
     Map<Integer, String> exactTexts = formatUses(probe, LiteralCasts.findUses(probe, plans));
     // A plan has an expression of GROUP BY, or an aggregate, only once.
@@ -83,6 +89,12 @@ final class QuotedLiterals {
       }
     }
     return statement.withTokens(0, replacements);
+  }
+
+  private static JsonNode fetchPlans(EmbeddedDatabase database, SqlText statement)
+      throws SQLException {
+    return KeyFilters.serializePlan(database, statement.text(), /* isOptimized= */ false)
+        .path("plans");
   }
 
   /** Returns the indexes of the literals that some type would round. */

@@ -344,11 +344,52 @@ class SqlAndImportIT {
     assertThat(runQuery(query.replace("stock", "note").formatted(ONE_ROW)).out()).contains("false");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE MACRO is_low(a) AS a = '1.5'; SELECT is_low(stock) FROM '%s'",
+        "SET VARIABLE bound = '1.5'; SELECT stock = getvariable('bound') FROM read_csv('%s', header = true)",
+        "WITH bounds AS (SELECT '1.5' AS bound) SELECT low.stock = bound FROM bounds, '%s'",
+        "SELECT stock = (SELECT '1.5') FROM '%s'",
+        "FROM '%s' JOIN (VALUES ('1'), ('1.5')) bounds(stock) USING (stock)",
+        "FROM range(3), (SELECT unnest(['1.5']) AS bound) WHERE range = bound",
+        "WITH bounds(bound) AS (VALUES ('1') UNION ALL SELECT '1.5') FROM range(3) JOIN bounds ON range = bound"
+      })
+  void refusesToRoundAnIndirectLiteral(String query) throws IOException {
+    Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
+    assertThat(runCommand("sql", query.formatted(csv)).expectExitCode(2).err())
+        .contains("'1.5' would be rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN (VALUES ('2', '1.5')) bounds(stock, note) USING (stock)",
+        ", (VALUES ('1.5')) bounds(bound) WHERE stock = bound::INT",
+        "WHERE stock = (SELECT '1.5')::INT AND price = (SELECT '1.25')"
+      })
+  void acceptsAnIndirectLiteralThatIsExactOrCast(String ending) {
+    assertThat(runQuery(ONE_ROW + ending).getLines()).hasSize(1);
+  }
+
+  @Test
+  void readsNoLiteralAsAFileInATransaction() throws IOException {
+    Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
+    assertThat(
+            runQuery(
+                    "BEGIN; SELECT stock, 'absent.csv' FROM '%s' WHERE stock > '1.5'"
+                        .formatted(csv))
+                .getLines())
+        .hasSize(1);
+  }
+
   @Test
   @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*true")
-  void roundsNoLiteralOfAMacroBesideCsv() throws IOException {
+  void roundsNoLiteralOfAMacroBesideAViewOfCsv() throws IOException {
     Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
-    String query = "CREATE MACRO is_low(a) AS a = '1.5'; SELECT is_low(stock) FROM '" + csv + "'";
+    String query =
+        "CREATE MACRO is_low(a) AS a = '1.5'; CREATE VIEW low AS FROM '%s'; SELECT is_low(stock) FROM low"
+            .formatted(csv);
     String output = runCommand("sql", query).out();
     assertThat(output).withFailMessage("rounded comparison: %s", output).doesNotContain("true");
   }
