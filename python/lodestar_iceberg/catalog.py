@@ -22,6 +22,7 @@ from pyiceberg.typedef import Identifier
 from lodestar_iceberg.files import read_files
 from lodestar_iceberg.filters import RowFilter
 from lodestar_iceberg.keys import Key, KeyFilter, encode_value, format_time
+from lodestar_iceberg.manifests import VerifyingFileIO
 from lodestar_iceberg.replay import (
     TIMESTAMP_TYPE,
     VALID_FROM,
@@ -49,8 +50,9 @@ class LodestarCatalog(RestCatalog):
 
     def load_table(self, identifier: str | Identifier) -> Table:
         table = super().load_table(identifier)
+        io = VerifyingFileIO(table.io)
         return ExactTable(
-            table.name(), table.metadata, table.metadata_location, table.io, self, table.config
+            table.name(), table.metadata, table.metadata_location, io, self, table.config
         )
 
     def scan_rows(

@@ -22,6 +22,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -172,6 +173,32 @@ class EngineResultsIT {
     String location = writeDamagedFile("footer", STOCK);
     for (String scan : listPythonScans("footer", "stock = " + STOCK)) {
       assertFails(scan, location + ": the footer fails the checksum");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "snapshot"})
+  void pythonReadsOfDamagedManifestFail(String kind) throws IOException {
+    String name = kind + "_damage";
+    Table table = createTable(name, "id BIGINT");
+    commitRow(table, Row.of("id", 1L));
+    for (String blobName :
+        scripts.getBlobs().list("tables/" + table.getInfo().uuid() + "/metadata")) {
+      if (!blobName.endsWith(kind + ".avro")) {
+        continue;
+      }
+      byte[] content = scripts.getBlobs().read(blobName);
+      // The header ends with the same marker as the file, and the count of records follows it.
+      byte[] marker = Arrays.copyOfRange(content, content.length - 16, content.length);
+      int countOffset = Bytes.indexOf(content, marker) + marker.length;
+      if (countOffset < content.length) {
+        content[countOffset] = 0;
+        scripts.getBlobs().delete(List.of(blobName));
+        scripts.getBlobs().write(blobName, content);
+      }
+    }
+    for (String scan : listPythonScans(name, "id > 0")) {
+      assertFails(scan, kind + ".avro fails the checksum");
     }
   }
 

@@ -31,7 +31,7 @@ import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.TableMetadataParser;
 
 /**
- * Reads Iceberg's objects back. They have no checksums, so they are compared with what they were
+ * Reads Iceberg's objects back. Not all have checksums, so they are compared with what they were
  * derived from. Methods block, and throw {@link MalformedDataException} for a damaged object.
  */
 public record IcebergVerifier(TableStore store) {
@@ -139,6 +139,7 @@ public record IcebergVerifier(TableStore store) {
     return parseObject(
         name,
         bytes -> {
+          AvroChecksums.verifyChecksum(bytes);
           try (var records =
               new DataFileStream<GenericRecord>(
                   new ByteArrayInputStream(bytes), new GenericDatumReader<>())) {

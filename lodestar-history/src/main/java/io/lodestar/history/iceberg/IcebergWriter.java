@@ -2,6 +2,7 @@ package io.lodestar.history.iceberg;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.metadata.Base;
@@ -34,8 +35,8 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.avro.DataWriter;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileAppender;
-import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -224,8 +225,9 @@ public final class IcebergWriter {
     var partition = new PartitionData(spec.partitionType());
     var partitions = new IntSummaryStatistics();
     DataFiles.Builder builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
+    var buffer = new InMemoryOutputFile(store.getLocation(name));
     ManifestWriter<DataFile> writer =
-        ManifestFiles.write(FORMAT_VERSION, spec, newOutputFile(name), getSnapshotId(sequence));
+        ManifestFiles.write(FORMAT_VERSION, spec, buffer, getSnapshotId(sequence));
     try (writer) {
       for (Entry entry : entries) {
         for (int field = 0; field < entry.partition().size(); field++) {
@@ -255,7 +257,7 @@ public final class IcebergWriter {
     ManifestFile manifest = writer.toManifestFile();
     return new Manifest(
         name,
-        manifest.length(),
+        storeAvroFile(name, buffer),
         sequence,
         manifest.minSequenceNumber(),
         manifest.addedFilesCount(),
@@ -268,8 +270,9 @@ public final class IcebergWriter {
 
   private String writeManifestList(TableKind kind, List<Manifest> manifests) {
     String name = names.newMetadataName("snapshot.avro");
+    var buffer = new InMemoryOutputFile(store.getLocation(name));
     try (FileAppender<GenericRecord> appender =
-        Avro.write(newOutputFile(name))
+        Avro.write(buffer)
             .schema(MANIFEST_LIST_SCHEMA)
             .named("manifest_file")
             .createWriterFunc(DataWriter::create)
@@ -288,6 +291,7 @@ public final class IcebergWriter {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + store.getLocation(name), e);
     }
+    storeAvroFile(name, buffer);
     return name;
   }
 
@@ -320,8 +324,12 @@ public final class IcebergWriter {
     return IcebergTables.getSnapshotId(store, commitSequence);
   }
 
-  private OutputFile newOutputFile(String name) {
-    return store.getBlobStore().newOutputFile(store.getBlobName(name));
+  /** Returns the length of the stored object. */
+  @CanIgnoreReturnValue
+  private long storeAvroFile(String name, InMemoryOutputFile buffer) {
+    byte[] content = AvroChecksums.insertChecksum(buffer.toByteArray());
+    store.getBlobStore().write(store.getBlobName(name), content);
+    return content.length;
   }
 
   private static ByteBuffer encodeInt(int value) {
