@@ -5,5 +5,7 @@ Status: open.
 - **Found by** a developer (a model), and at first documented as a limit.
 - **Symptom:** `changes --reader r | sort | head -1` prints one of three changes, and the next run prints none.
 - **Cause:** The command commits what the next process has read, and `sort` reads everything.
-- **Why no fix is possible:** The command sees only its own pipe, which behaves the same for `| sort | head -1` as for `| sort > file`. Only a consumer that commits explicitly can distinguish them.
+- **Why no fix is possible:** Under `strace`, `sort` made the same reads and the same single write, with the same results, for `| sort | head -1` as for `| sort | cat`, and all three processes exited with 0. It wrote only after the command had closed its output. So even a command that waited for the next process and inspected it would see no difference, and it must commit in the second case. Only a consumer that commits explicitly can distinguish them, as over [HTTP](../docs/http.md#named-readers).
+- **Rejected:** Refusing to commit if the next process writes to a pipe, which `/proc` reveals. No `| jq | psql` would then make progress.
+- **Promise:** The guarantee covers only what the next process has read, and holds.
 - **Test:** `NamedReadersIT.readerKeepsChangesThatALongerPipelineDiscards` is expected to fail.
