@@ -17,7 +17,6 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import io.lodestar.core.schema.Column;
 import io.lodestar.server.placement.TablePlanner;
 import java.util.Collection;
 import java.util.List;
@@ -144,27 +143,7 @@ final class TableAdmin {
             ChangeVersions.getColumnsSubject(request.tableUuid()),
             AdminRequest.ANY_VERSION),
         editor -> getLiveTable(editor, request.table(), request.tableUuid()),
-        table -> {
-          TableInfo wider = table.withSchema(table.schema().withColumn(request.column()));
-          int addedWeight = computeReplicaWeight(wider) - computeReplicaWeight(table);
-          ClusterMetadata metadata = leadership.getMetadata();
-          TableMetadata placed = metadata.tables().get(table.id());
-          if (addedWeight > 0 && placed != null) {
-            checkNodeCapacities(
-                metadata,
-                placed.buckets().stream().map(placement -> placement.replicas()).toList(),
-                addedWeight);
-          }
-          return wider;
-        });
-  }
-
-  /** Returns as how many replicas one counts, since it keeps two copies of its added columns. */
-  private static int computeReplicaWeight(TableInfo table) {
-    List<Column> columns = table.schema().getColumns();
-    String definitions =
-        Column.formatList(columns.subList(table.initialColumnCount(), columns.size()));
-    return 1 + 2 * definitions.length() / ControllerRpcs.HEAP_BYTES_PER_REPLICA;
+        table -> table.withSchema(table.schema().withColumn(request.column())));
   }
 
   /** Adds the columns that history or a bucket's log holds, and that a forced recovery forgot. */
@@ -258,32 +237,25 @@ final class TableAdmin {
               .formatted(table.name(), table.replicaCount(), nodes.size()));
     }
     List<List<Integer>> replicasByBucket = TablePlanner.placeTable(metadata, table, nodes);
-    checkNodeCapacities(metadata, replicasByBucket, 1);
+    checkNodeCapacities(metadata, replicasByBucket);
     editor.addTable(table, replicasByBucket);
     return table;
   }
 
   /** A node whose replicas exhaust its heap would fail again at every restart. */
-  private void checkNodeCapacities(
-      ClusterMetadata metadata, List<List<Integer>> replicasByBucket, int addedWeight) {
+  private void checkNodeCapacities(ClusterMetadata metadata, List<List<Integer>> replicasByBucket) {
     Multiset<Integer> replicaCounts = TreeMultiset.create();
-    replicasByBucket.forEach(
-        replicas -> replicas.forEach(nodeId -> replicaCounts.add(nodeId, addedWeight)));
+    replicasByBucket.forEach(replicaCounts::addAll);
     List<Integer> chosenNodes = List.copyOf(replicaCounts.elementSet());
     for (TableMetadata table : metadata.tables().values()) {
-      int weight = computeReplicaWeight(table.info());
-      table
-          .buckets()
-          .forEach(
-              placement ->
-                  placement.replicas().forEach(nodeId -> replicaCounts.add(nodeId, weight)));
+      table.buckets().forEach(placement -> replicaCounts.addAll(placement.replicas()));
     }
     for (int nodeId : chosenNodes) {
       ControllerRpcs.NodeReport report = leadership.getTracker().findReport(nodeId);
       if (report != null && replicaCounts.count(nodeId) > report.maxReplicaCount()) {
         throw new RpcException(
             RpcError.FAILED_PRECONDITION,
-            "node %d would hold %d replicas, counting each once more per 32 KiB of added column definitions, but its heap allows %d; use fewer buckets, more nodes or a larger heap"
+            "node %d would hold %d replicas, but its heap allows %d; use fewer buckets, more nodes or a larger heap"
                 .formatted(nodeId, replicaCounts.count(nodeId), report.maxReplicaCount()));
       }
     }

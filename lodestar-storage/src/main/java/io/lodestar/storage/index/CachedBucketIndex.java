@@ -3,6 +3,7 @@ package io.lodestar.storage.index;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.core.bytes.DeduplicatedBytes;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
@@ -45,7 +46,7 @@ final class CachedBucketIndex implements BucketIndex {
 
   private @Nullable Listener listener;
   private IndexEngine.Partition partition;
-  private byte @Nullable [] durableState;
+  private @Nullable DeduplicatedBytes durableState;
 
   /** Identifies the cached rows. It changes with the partition. */
   private RecordOwner owner;
@@ -76,7 +77,7 @@ final class CachedBucketIndex implements BucketIndex {
       CachedShardIndex shard,
       long groupId,
       IndexEngine.Partition partition,
-      byte @Nullable [] state,
+      @Nullable DeduplicatedBytes state,
       RecordOwner.Residency residency) {
     this.shard = shard;
     this.groupId = groupId;
@@ -133,7 +134,7 @@ final class CachedBucketIndex implements BucketIndex {
 
   @Override
   public byte @Nullable [] getDurableState() {
-    return durableState;
+    return durableState == null ? null : durableState.toByteArray();
   }
 
   @Override
@@ -360,7 +361,7 @@ final class CachedBucketIndex implements BucketIndex {
             () -> rows.sortRows(Long.MIN_VALUE, Long.MAX_VALUE),
             rows.count(),
             rows.length(),
-            state.get(),
+            new DeduplicatedBytes(state.get()),
             generation,
             coverage,
             stagedRanges);
@@ -387,7 +388,7 @@ final class CachedBucketIndex implements BucketIndex {
 
   void notifyDurable(IndexEngine.Update update) {
     if (listener != null && update.partition().equals(partition)) {
-      listener.onStateDurable(update.state());
+      listener.onStateDurable(update.state().toByteArray());
     }
   }
 

@@ -366,7 +366,7 @@ final class CachedShardIndex implements ShardIndex {
   private void encodeStates(Flush flush, ArrayDeque<Supplier<IndexEngine.Update>> pendingUpdates) {
     for (int byteCount = 0; byteCount < STATE_BYTES_PER_ITERATION && !pendingUpdates.isEmpty(); ) {
       flush.updates().add(pendingUpdates.remove().get());
-      byteCount += flush.updates().getLast().state().length;
+      byteCount += flush.updates().getLast().state().getLength();
     }
     if (pendingUpdates.isEmpty()) {
       submitCommit(flush);

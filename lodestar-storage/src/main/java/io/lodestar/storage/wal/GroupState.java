@@ -1,5 +1,7 @@
 package io.lodestar.storage.wal;
 
+import io.lodestar.core.bytes.DeduplicatedBytes;
+
 /**
  * What the WAL holds for one group, and where. Replay builds it, and the running log updates it.
  */
@@ -19,7 +21,7 @@ final class GroupState {
 
   long startIndex;
   int startTerm;
-  byte[] snapshot = EMPTY;
+  DeduplicatedBytes snapshot = DeduplicatedBytes.EMPTY;
 
   /** 0 during replay, until the record is found. */
   long logStartPosition;

@@ -1,6 +1,7 @@
 package io.lodestar.storage.wal;
 
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.DeduplicatedBytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -142,7 +143,8 @@ final class RecordReplayer {
         group.startIndex = index;
         group.startTerm = term;
         group.replayedLastIndex = Bytes.getLong(array, start + RecordFormat.INDEXED_HEADER_SIZE);
-        group.snapshot = copyPayload(array, start, RecordFormat.LOG_START_HEADER_SIZE);
+        group.snapshot =
+            new DeduplicatedBytes(copyPayload(array, start, RecordFormat.LOG_START_HEADER_SIZE));
         group.logStartPosition = position;
       }
       default -> throw new MalformedDataException("unknown WAL record type " + type);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.DeduplicatedBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -79,7 +80,7 @@ final class SharedGroupLog implements GroupLog {
 
   @Override
   public byte[] getSnapshot() {
-    return state.snapshot;
+    return state.snapshot.toByteArray();
   }
 
   @Override
@@ -252,7 +253,7 @@ final class SharedGroupLog implements GroupLog {
       setHardState(state.hardState);
     }
     if (WalSegment.getSequence(state.logStartPosition) == segmentSequence) {
-      compact(state.startIndex, state.snapshot);
+      compact(state.startIndex, getSnapshot());
     }
   }
 
@@ -317,7 +318,7 @@ final class SharedGroupLog implements GroupLog {
     accountLogStart(-1);
     state.startIndex = index;
     state.startTerm = term;
-    state.snapshot = snapshot;
+    state.snapshot = new DeduplicatedBytes(snapshot);
     state.logStartPosition = position;
     accountLogStart(1);
   }
@@ -351,7 +352,7 @@ final class SharedGroupLog implements GroupLog {
   private void accountLogStart(int sign) {
     log.addLiveBytes(
         state.logStartPosition,
-        sign * (RecordFormat.LOG_START_HEADER_SIZE + state.snapshot.length));
+        sign * (RecordFormat.LOG_START_HEADER_SIZE + state.snapshot.getLength()));
   }
 
   private int takeSequence() {

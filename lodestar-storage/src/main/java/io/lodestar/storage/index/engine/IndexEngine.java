@@ -1,5 +1,6 @@
 package io.lodestar.storage.index.engine;
 
+import io.lodestar.core.bytes.DeduplicatedBytes;
 import io.lodestar.storage.disk.AsyncReader;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -43,7 +44,7 @@ public interface IndexEngine extends AutoCloseable {
   }
 
   /** A bucket that was found on disk. */
-  record StoredBucket(long groupId, Partition partition, byte[] state) {}
+  record StoredBucket(long groupId, Partition partition, DeduplicatedBytes state) {}
 
   /**
    * Sorted rows and tombstones, at most as many and as long as stated, and the state after them.
@@ -56,7 +57,7 @@ public interface IndexEngine extends AutoCloseable {
       Supplier<RowIterator> rows,
       int rowCount,
       long length,
-      byte[] state,
+      DeduplicatedBytes state,
       long generation,
       CacheCoverage coverage,
       @Nullable StagingArea stagedRanges) {}

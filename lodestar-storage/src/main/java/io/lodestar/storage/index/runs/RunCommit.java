@@ -78,14 +78,14 @@ final class RunCommit implements IndexEngine.Commit {
         }
       }
       closeRows();
-      writer.endRun(update.state(), update.generation(), /* range= */ null);
+      writer.endRun(update.state().toByteArray(), update.generation(), /* range= */ null);
     }
     return true;
   }
 
   private RowIterator beginRun(IndexEngine.Update update) throws IOException {
     writer.beginRun(
-        update.length() + update.state().length,
+        update.length() + update.state().getLength(),
         filters.getFilterWordCount((RunPartition) update.partition(), update.rowCount()));
     rows = update.rows().get();
     return rows;

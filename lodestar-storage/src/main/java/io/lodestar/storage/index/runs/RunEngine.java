@@ -2,6 +2,7 @@ package io.lodestar.storage.index.runs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.bytes.DeduplicatedBytes;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.storage.disk.AsyncReader;
@@ -225,7 +226,9 @@ public final class RunEngine implements IndexEngine {
         recoveredStagingAreas.put(
             id.groupId(), new RunStagingArea(stagingContext, partition, ranges));
       } else {
-        buckets.add(new StoredBucket(id.groupId(), partition, runs.getFirst().readState()));
+        buckets.add(
+            new StoredBucket(
+                id.groupId(), partition, new DeduplicatedBytes(runs.getFirst().readState())));
       }
       return partition;
     } catch (CorruptIndexException e) {

@@ -3,6 +3,7 @@ package io.lodestar.storage.index.runs;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.DeduplicatedBytes;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.storage.disk.DiskScheduler;
@@ -124,7 +125,7 @@ final class IndexMemoryBenchmark {
         () -> generateRows(bucket, ids.get()),
         rowCount,
         (long) rowCount * ROW_LENGTH,
-        new byte[1],
+        new DeduplicatedBytes(new byte[1]),
         generation,
         CacheCoverage.PARTIAL,
         /* stagedRanges= */ null);

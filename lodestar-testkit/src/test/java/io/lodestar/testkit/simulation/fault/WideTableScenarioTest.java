@@ -1,7 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,17 +13,18 @@ import io.lodestar.core.bytes.RetainedArrays;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.io.FileInfo;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
@@ -105,33 +105,51 @@ class WideTableScenarioTest {
     assertThat(measureReplicaState(SCHEMA, 1)).isLessThan(MAX_STATE_BYTES);
   }
 
+  /** Each replica stores the added columns twice: at the start of its log, and with its index. */
   @Test
-  @ExpectedFailure(bug = "schema-per-replica", symptom = "the bytes of a replica's state")
-  void replicaStoresNoCopyOfManyAddedColumns() {
-    assertThat(measureReplicaState(Schema.parse("id INT", "id"), 50))
-        .as("the bytes of a replica's state")
-        .isLessThan(MAX_STATE_BYTES);
-  }
-
-  @Test
-  void addedColumnsWhoseCopiesExceedTheHeapAreRefused() {
-    var cluster = new SimulatedCluster(simulation, 1, Map.of("controller.replicas", "1"));
-    Schema narrow = Schema.parse("id INT", "id");
-    Lodestar client = createTable(cluster, narrow);
-    // The simulated heap allows 512 replicas.
-    awaitResult(
-        client.createTableAsync(
-            TableSpec.of("many", narrow).withBucketCount(260).withReplicaCount(1)));
-
-    addLongColumns(client, "wide");
-    assertThatThrownBy(() -> addLongColumns(client, "many")).hasMessageContaining("522 replicas");
-  }
-
-  private void addLongColumns(Lodestar client, String table) {
+  void replicasShareOneCopyOfManyAddedColumns() throws IllegalAccessException {
+    int bucketCount = 16;
+    var cluster =
+        new SimulatedCluster(
+            simulation, 1, Map.of("controller.replicas", "1", "wal.retained-size", "0"));
+    cluster.awaitHealthy();
+    Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+    TableSpec spec = TableSpec.of("wide", Schema.parse("id INT", "id"));
+    awaitResult(client.createTableAsync(spec.withBucketCount(bucketCount).withReplicaCount(1)));
     for (int index = 0; index < 250; index++) {
       awaitResult(
-          client.getAdmin().addColumnAsync(table, Column.parse("a%0127d INT".formatted(index))));
+          client.getAdmin().addColumnAsync("wide", Column.parse("a%0127d INT".formatted(index))));
     }
+    Table table = awaitResult(client.openTableAsync("wide"));
+    for (int id = 0; id < 10 * bucketCount; id++) {
+      awaitResult(table.writeAsync(Write.upsert(Row.of("id", id))));
+    }
+    SimulatedNode node = cluster.getNode(1);
+    cluster.pollUntil(
+        "half of the logs are cut",
+        () ->
+            node.listBuckets().stream()
+                    .filter(each -> each.getChangelog().getHotStartOffset() > 0)
+                    .count()
+                >= bucketCount / 2);
+    assertThat(measureStoredStates(node) / bucketCount).isLessThan(16 << 10);
+
+    node.kill();
+    node.start();
+    cluster.awaitHealthy();
+    assertThat(measureStoredStates(node) / bucketCount).isLessThan(16 << 10);
+    assertThat(awaitResult(table.lookupRowAsync(Row.of("id", 1)))).isPresent();
+  }
+
+  private static long measureStoredStates(SimulatedNode node) throws IllegalAccessException {
+    return RetainedArrays.countBytes(
+        node.listBuckets().stream()
+            .flatMap(
+                bucket ->
+                    Stream.of("replica.log.state.snapshot", "rows.index.durableState")
+                        .map(
+                            path -> FieldSupport.EXTRACTION.fieldValue(path, Object.class, bucket)))
+            .toArray());
   }
 
   /** Returns the length of the state at the start of a replica's log, which stays in the heap. */
