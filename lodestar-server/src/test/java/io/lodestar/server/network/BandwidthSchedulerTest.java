@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One flow per class, each of which would send 10 MB/s, on a link that drops the excess. */
 @SuppressWarnings("EnumOrdinal")
@@ -54,12 +56,14 @@ class BandwidthSchedulerTest {
     assertThat(measureRates(4 * DEMAND)).containsOnly(DEMAND);
   }
 
-  @Test
-  void limitsEndSoonAfterStallOfTheMachine() {
+  /** Live streams yield only after the other classes, which takes about 5 s. */
+  @ParameterizedTest
+  @CsvSource({"30, 5000000", "50, 2500000"})
+  void limitsEndSoonAfterStallOfTheMachine(int stepCount, long maxRate) {
     foreignLossRatio = 0.05;
     commitsDelayed = true;
-    measureRates(4 * DEMAND, 50);
-    assertThat(pacingRates[0]).isLessThan(DEMAND / 4);
+    measureRates(4 * DEMAND, stepCount);
+    assertThat(pacingRates[0]).isLessThan(maxRate);
 
     // TCP's estimates lag behind the end of the stall.
     commitsDelayed = false;
