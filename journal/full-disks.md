@@ -41,13 +41,8 @@ The three servers of the last run also started with 0 bytes free, from their spa
 ## A leader that could not apply its first entry
 
 In seed 9406381, one of 24,000, all three disks were full. The only electable replica had a full write buffer and a failing flush, so it applied nothing, not even its term's first entry. It therefore never served or tiered,
-and no follower was ready to take over. Such a leader now applies up to 256 KiB per bucket beyond the buffer. With a longer backlog it would still need an operator. Handing over to a follower that lives on its reserve was not built.
+and no follower was ready to take over. Such a leader now applies up to 256 KiB per bucket beyond the buffer. A longer backlog [bypasses the index](bug-full-disks-block-new-leader.md). Handing over to a follower that lives on its reserve was not built.
 
-## What remains
+## A new leader with a backlog
 
-A new leader tiers nothing until its term's first entry commits, so its followers must first take its predecessor's uncommitted entries. If a majority's disks are full
-of untiered WAL, those entries must fit in the reserve: 48 MiB per shard, while backpressure admits 64 MiB. Otherwise an operator has to add space. The simulated
-operator does so in exactly that state, which its segments of 256 KiB make far more common. Tiering before the first commit would remove the limit; it was not built.
-
-The controller's reserve is 2 MiB at most. One seed of 1,000 used it up, with a snapshot after every third entry and history files of 4 KiB. The schedule now keeps the
-default of 1,000 entries. A controller whose snapshot alone is larger could need an operator too.
+A new leader used to tier nothing until its term's first entry had committed, and the controller's snapshots could use up its reserve. Both are [fixed](bug-full-disks-block-new-leader.md).

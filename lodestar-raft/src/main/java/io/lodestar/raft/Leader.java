@@ -90,6 +90,12 @@ final class Leader {
     Progress follower = replicator.findFollower(nodeId);
     if (follower != null) {
       replicator.onAccepted(follower, accepted);
+      if (accepted.readiness() == Readiness.NONE
+          && !state.membership.hasLostMember(state.commitIndex)) {
+        // A full follower may take this term's first entry only after the committed ones are
+        // tiered, and this replica's commit index may date from before a restart.
+        state.advanceCommitIndex(Math.min(accepted.commitIndex(), accepted.verifiedIndex()));
+      }
       advanceCommitIndex();
     }
   }

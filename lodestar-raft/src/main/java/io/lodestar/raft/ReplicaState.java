@@ -15,6 +15,12 @@ final class ReplicaState {
   /** About a second of a busy group. A leader with more unapplied entries starts too late. */
   private static final int MAX_READY_LAG = 128;
 
+  /**
+   * The commit index is stored after this much payload. Replicas that all restart on full disks can
+   * free only the entries that they know to be committed.
+   */
+  private static final int COMMIT_SAVE_INTERVAL_BYTES = 64 << 10;
+
   final int selfId;
   final long groupId;
   final RaftOptions options;
@@ -52,6 +58,7 @@ final class ReplicaState {
   boolean flushNeeded;
 
   private HardState savedHardState;
+  private long bytesSinceSave;
   private boolean syncNeeded;
   private boolean syncing;
 
@@ -169,6 +176,7 @@ final class ReplicaState {
         hardState,
         savedHardState);
     savedHardState = hardState;
+    bytesSinceSave = 0;
     log.setHardState(hardState);
     syncNeeded = true;
   }
@@ -194,9 +202,13 @@ final class ReplicaState {
       }
     }
     log.append(index, entry);
+    bytesSinceSave += entry.payload().length;
     if (entry.type() == Entry.CONFIGURATION) {
       membership.add(entry.decodeConfiguration());
       // A restarted controller replica must apply the placement that a new learner waits for.
+      saveHardState();
+    } else if (bytesSinceSave >= COMMIT_SAVE_INTERVAL_BYTES
+        && commitIndex > savedHardState.commitIndex()) {
       saveHardState();
     }
     syncNeeded = true;

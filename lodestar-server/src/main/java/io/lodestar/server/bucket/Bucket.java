@@ -328,6 +328,15 @@ public final class Bucket implements StateMachine {
 
   @Override
   public void apply(long index, byte[] payload) {
+    applyEntry(index, payload, /* writesRows= */ true);
+  }
+
+  @Override
+  public void applyWithoutSpace(long index, byte[] payload) {
+    applyEntry(index, payload, /* writesRows= */ false);
+  }
+
+  private void applyEntry(long index, byte[] payload, boolean writesRows) {
     if (diverged) {
       return;
     }
@@ -354,7 +363,11 @@ public final class Bucket implements StateMachine {
     hotLog.getIndex().offer(state.getPosition());
     ChangeBatch batch = Entries.getChanges(bucket, payload);
     if (!dropped) {
-      rows.apply(batch);
+      if (writesRows) {
+        rows.apply(batch);
+      } else {
+        rows.skipEntry();
+      }
       adoptLoggedFence();
     }
     if (leader != null) {
@@ -464,7 +477,7 @@ public final class Bucket implements StateMachine {
 
   @Override
   public boolean isOutOfSpace() {
-    return context.index().isFlushFailing() && checkIndexFull();
+    return !diverged && context.index().isFlushFailing() && checkIndexFull();
   }
 
   public TableInfo getTable() {
@@ -494,6 +507,11 @@ public final class Bucket implements StateMachine {
   @Override
   public String toString() {
     return table.name() + "/" + bucket;
+  }
+
+  /** See {@link Changelog#canTier}. */
+  boolean canTier() {
+    return isLeader() || (replica.isElectedInCommittedEpoch() && !diverged && !isAwaitingEpoch());
   }
 
   LogState getState() {

@@ -86,6 +86,11 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
+  public boolean canTier() {
+    return bucket.canTier();
+  }
+
+  @Override
   public boolean canResolveTimes() {
     BucketLeader leader = bucket.findLeader();
     return leader != null

@@ -186,6 +186,11 @@ final class BucketRows {
         && recovery == null) {
       writeChanges(batch.slice(indexedOffset, Long.MAX_VALUE));
     }
+    skipEntry();
+  }
+
+  /** Leaves the changes of the last entry that the index lacks to a recovery. */
+  void skipEntry() {
     index.markStateChanged();
     updateReadiness();
   }

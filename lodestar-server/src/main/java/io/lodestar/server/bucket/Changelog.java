@@ -41,6 +41,14 @@ public interface Changelog {
   /** Returns whether this replica is in the leader role. A quorum has not confirmed that. */
   boolean isLeader();
 
+  /**
+   * Returns whether this replica should tier its applied changes. An elected leader does so before
+   * it serves, since its followers may need the space to take its uncommitted entries.
+   */
+  default boolean canTier() {
+    return isLeader();
+  }
+
   /** Returns the node id of the leader, or {@code NodeInfo.NO_NODE}. */
   int getLeaderId();
 

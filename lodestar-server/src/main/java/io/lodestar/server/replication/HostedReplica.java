@@ -37,6 +37,9 @@ final class HostedReplica implements Replica {
   private static final int MAX_TAKEOVER_ENTRY_COUNT = 1024;
   private static final int MAX_TAKEOVER_BYTES = 256 << 10;
 
+  /** On a full disk, a controller's snapshot must replace entries of this many times its size. */
+  private static final int MIN_COMPACTION_RATIO = 8;
+
   /** One bit for each {@link ReplicaQueue} that holds this replica. */
   int queueFlags;
 
@@ -200,6 +203,12 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public boolean isElectedInCommittedEpoch() {
+    return raft.isLeader()
+        && raft.getLatestConfiguration().epoch() == raft.getCommittedConfiguration().epoch();
+  }
+
+  @Override
   public int getLeaderId() {
     return raft.getLeaderId();
   }
@@ -311,6 +320,9 @@ final class HostedReplica implements Replica {
       return false;
     }
     if (!closed) {
+      if (!hasSpaceForSnapshot(index, snapshotPayload.length)) {
+        return false;
+      }
       raft.compactLog(new Snapshot(index, snapshotPayload));
       wake();
     }
@@ -450,28 +462,46 @@ final class HostedReplica implements Replica {
   }
 
   private boolean canApply() {
-    return !closed && (getStateMachine().canApply() || canFinishTakeoverWithoutSpace());
+    return !closed && (getStateMachine().canApply() || canApplyWithoutSpace());
   }
 
-  /** On a full disk, only a serving leader's tiering frees the space that applying waits for. */
-  private boolean canFinishTakeoverWithoutSpace() {
-    StateMachine machine = getStateMachine();
-    long fromIndex = raft.getAppliedIndex() + 1;
-    return servingTerm == 0
-        && raft.isLeader()
-        && machine.isOutOfSpace()
-        && machine.isReady()
-        && log.getLastIndex() - fromIndex < MAX_TAKEOVER_ENTRY_COUNT
-        && log.countReadBytes(fromIndex, log.getLastIndex(), Integer.MAX_VALUE)
-            <= MAX_TAKEOVER_BYTES;
+  /** Only applied entries can be tiered and discarded, which frees the space for applying. */
+  private boolean canApplyWithoutSpace() {
+    return getStateMachine().isOutOfSpace()
+        && ((servingTerm == 0 && raft.isLeader()) || shouldDeferWork(raft.getAppliedIndex() + 1));
+  }
+
+  /** A serving leader stays ready for lookups, and so does a replica with a short backlog. */
+  private boolean shouldDeferWork(long fromIndex) {
+    return !getStateMachine().isReady()
+        || (servingTerm == 0
+            && (log.getLastIndex() - fromIndex >= MAX_TAKEOVER_ENTRY_COUNT
+                || log.countReadBytes(fromIndex, log.getLastIndex(), Integer.MAX_VALUE)
+                    > MAX_TAKEOVER_BYTES));
   }
 
   private void applyCommand(long index, byte[] payload) {
     if (servingTerm != 0) {
       addBacklog(-payload.length);
     }
+    StateMachine machine = getStateMachine();
+    if (machine.isOutOfSpace() && shouldDeferWork(index)) {
+      machine.applyWithoutSpace(index, payload);
+    } else {
+      machine.apply(index, payload);
+    }
+  }
 
-    getStateMachine().apply(index, payload);
+  /**
+   * No WAL is freed unless the controller can append, so its snapshots must not use the reserve up.
+   */
+  private boolean hasSpaceForSnapshot(long index, int byteCount) {
+    DiskMonitor disk = host.getDisk();
+    return getGroupId() != GroupIds.CONTROLLER
+        || (disk.hasReserveFor(byteCount)
+            && (!disk.isOutOfSpace()
+                || log.countReadBytes(log.getStartIndex() + 1, index, Integer.MAX_VALUE)
+                    >= (long) MIN_COMPACTION_RATIO * byteCount));
   }
 
   private void endLeadership() {

@@ -38,6 +38,12 @@ public interface Replica {
   /** Returns true between {@link StateMachine#onLeadershipGained} and its loss. */
   boolean isLeader();
 
+  /**
+   * Returns whether this replica has won an election, and its log holds no uncommitted new epoch.
+   * It may not serve yet.
+   */
+  boolean isElectedInCommittedEpoch();
+
   /** Returns the last known leader, or {@code NodeInfo.NO_NODE}. */
   int getLeaderId();
 
@@ -87,7 +93,8 @@ public interface Replica {
    * Discards the entries up to {@code index}, which must be applied, and stores {@code
    * snapshotPayload} in their place. Does nothing if the log already starts at or after it.
    *
-   * @return false if the log stays because the payload exceeds {@link #MAX_STORED_SNAPSHOT_BYTES}
+   * @return false if the log stays because the payload exceeds {@link #MAX_STORED_SNAPSHOT_BYTES},
+   *     or because the disk is too full for a snapshot of the controller
    */
   @CanIgnoreReturnValue
   boolean compactLog(long index, byte[] snapshotPayload);

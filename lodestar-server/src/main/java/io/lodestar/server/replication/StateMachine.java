@@ -22,8 +22,17 @@ public interface StateMachine {
   void apply(long index, byte[] payload);
 
   /**
+   * Like {@link #apply} while {@link #isOutOfSpace}, so that the entry can be tiered and discarded.
+   * It defers the work that needs space, and {@link #isReady} is false until that is done.
+   */
+  default void applyWithoutSpace(long index, byte[] payload) {
+    apply(index, payload);
+  }
+
+  /**
    * Returns false to pause {@link #apply} until {@link Replica#onStateMachineChanged}. A new leader
-   * that {@link #isOutOfSpace} still applies the few entries that keep it from serving.
+   * that {@link #isOutOfSpace} still applies the few entries that keep it from serving, and a
+   * longer backlog goes to {@link #applyWithoutSpace}.
    */
   default boolean canApply() {
     return true;

@@ -216,7 +216,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   /** Returns the end of the changes that this replica may tier, as the leader or on its behalf. */
   private long getTierableEndOffset(Changelog changelog) {
-    if (changelog.isLeader()) {
+    if (changelog.canTier()) {
       return changelog.getEndOffset();
     }
     Delegation delegation = delegations.get(changelog.getGroupId());

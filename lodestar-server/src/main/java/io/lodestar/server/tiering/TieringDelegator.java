@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class TieringDelegator {
   /**
-   * Changes that a serving leader has applied. A follower tiers no others: before a new epoch, its
-   * log may have a tail that does not continue history.
+   * Changes that the leader may tier. A follower tiers no others: before a new epoch, its log may
+   * have a tail that does not continue history.
    */
   record Delegation(long groupId, int leaderId, int epoch, long endOffset) {}
 

@@ -74,9 +74,13 @@ final class SegmentCollector {
     this.failureHandler = failureHandler;
   }
 
+  /** Estimates the space for further records, without the reserve. */
+  long getRemainingBytes() {
+    return usableBytes - (log.getAppendedBytes() - measuredLogBytes);
+  }
+
   SpacePressure getSpacePressure() {
-    long remainingBytes = usableBytes - (log.getAppendedBytes() - measuredLogBytes);
-    if (remainingBytes < config.segmentSize()
+    if (getRemainingBytes() < config.segmentSize()
         || files.getReserve().isDepleted()
         || committer.isWriteFailing()) {
       return SpacePressure.RESERVE_ONLY;

@@ -195,7 +195,8 @@ public final class SharedWal implements Wal {
 
   @Override
   public boolean hasReserveFor(int byteCount) {
-    return getSpacePressure() != SpacePressure.RESERVE_ONLY
+    return (getSpacePressure() != SpacePressure.RESERVE_ONLY
+            && byteCount <= collector.getRemainingBytes())
         || reserve.getSizeBytes() - getUnsyncedBytes() - byteCount >= config.segmentSize() / 2;
   }
 

@@ -4,10 +4,10 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
+import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
@@ -15,15 +15,18 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Progress without spare disk space or CPU time. */
 class ExhaustedResourceScenarioTest {
-  @Test
-  @ExpectedFailure(bug = "full-disks-block-new-leader", symptom = "serving leader after the outage")
-  void newLeaderFreesFullDisksAlthoughItsUncommittedEntriesExceedTheReserve() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newLeaderFreesFullDisksAlthoughItsUncommittedEntriesExceedTheReserve(boolean restartsAll) {
     var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of("index.memory", "64MiB"));
     var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 3));
     scenario.stopLoad();
@@ -43,8 +46,9 @@ class ExhaustedResourceScenarioTest {
     assertThat(replica.getLastIndex() - replica.getCommitIndex())
         .as("uncommitted entries")
         .isGreaterThan(40);
-    leader.kill();
-    leader.start();
+    List<SimulatedNode> restartedNodes = restartsAll ? cluster.getNodes() : List.of(leader);
+    restartedNodes.forEach(SimulatedNode::kill);
+    restartedNodes.forEach(SimulatedNode::start);
     scenario.runMillis(3000);
     cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
     scenario.runMillis(60_000);
@@ -52,12 +56,12 @@ class ExhaustedResourceScenarioTest {
     assertThat(cluster.findLeader(scenario.groupId))
         .as("serving leader after the outage")
         .isPresent();
+    scenario.measureWrite();
+    cluster.getNodes().forEach(node -> node.getDisk().setCapacityBytes(Long.MAX_VALUE));
+    scenario.verify();
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "full-disks-block-new-leader",
-      symptom = "serving leader after the restart")
   void newLeaderServesAlthoughItsIndexCannotFlushItsBacklog() {
     var cluster =
         new SimulatedCluster(
@@ -79,6 +83,15 @@ class ExhaustedResourceScenarioTest {
     assertThat(cluster.findLeader(scenario.groupId))
         .as("serving leader after the restart")
         .isPresent();
+    Bucket bucket = streamReplicas(scenario).findFirst().orElseThrow();
+    assertThat(bucket.isReady()).as("index with the backlog in memory").isFalse();
+    cluster.pollUntil(
+        "the log is released",
+        () -> bucket.getChangelog().getHotStartOffset() == bucket.getEndOffset());
+    node.setDiskFault(MemoryDisk.FaultInjector.NONE);
+    cluster.pollUntil("the index catches up", bucket::isReady);
+    scenario.workload.restartAdminClient();
+    scenario.verify();
   }
 
   /** Blocking tasks wait for a core, and the controller's leader misses a timeout every 4 s. */
