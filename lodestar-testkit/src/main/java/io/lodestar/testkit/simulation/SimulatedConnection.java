@@ -52,6 +52,9 @@ final class SimulatedConnection implements Connection {
   /** True from a packet's arrival at the peer's host until the peer's process reads it. */
   private boolean awaitingPeerProcess;
 
+  /** The number of faults that hold back what this end sends. */
+  int stallCount;
+
   private boolean inbound;
   private boolean closed;
 
@@ -81,6 +84,11 @@ final class SimulatedConnection implements Connection {
           }
         });
     return connection;
+  }
+
+  boolean involvesHost(String host) {
+    return process.getHost().name.equals(host)
+        || (peer != null && peer.process.getHost().name.equals(host));
   }
 
   SimulatedProcess getProcess() {
@@ -218,7 +226,7 @@ final class SimulatedConnection implements Connection {
 
   /** A part of a frame has left. */
   private void reportProgress() {
-    if (peer != null && process.getHost().canReach(peer.process.getHost())) {
+    if (peer != null && stallCount == 0 && process.getHost().canReach(peer.process.getHost())) {
       peer.receivedByteCount++;
     }
   }
@@ -249,7 +257,8 @@ final class SimulatedConnection implements Connection {
 
   private void reachPeerHost() {
     SimulatedConnection target = requireNonNull(peer);
-    if (!process.getHost().canReach(target.process.getHost())
+    if (stallCount > 0
+        || !process.getHost().canReach(target.process.getHost())
         || (target.inbound && target.process.getHost().dropsInboundConnections)) {
       network.onBlocked(this);
     } else if (!target.closed) {

@@ -1,6 +1,7 @@
 package io.lodestar.testkit.simulation;
 
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
@@ -136,6 +137,23 @@ public final class SimulatedNetwork {
         connection.reset();
       }
     }
+  }
+
+  /**
+   * Holds back each direction of each open connection of {@code host} with {@code probability}. New
+   * connections work, and {@link #heal} has no effect on it. Returns what ends the fault.
+   */
+  @CanIgnoreReturnValue
+  public Runnable stallConnections(String host, double probability) {
+    List<SimulatedConnection> senders =
+        openConnections.stream()
+            .filter(sender -> sender.involvesHost(host) && random.nextDouble() < probability)
+            .toList();
+    senders.forEach(sender -> sender.stallCount++);
+    return () -> {
+      senders.forEach(sender -> sender.stallCount--);
+      resumeDeliveries();
+    };
   }
 
   /** Returns the number of frames sent so far. */

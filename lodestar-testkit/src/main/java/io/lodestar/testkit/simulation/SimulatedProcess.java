@@ -111,7 +111,7 @@ public final class SimulatedProcess implements Environment {
     return host.name;
   }
 
-  SimulatedHost getHost() {
+  public SimulatedHost getHost() {
     return host;
   }
 

@@ -34,5 +34,10 @@ public enum FaultKind {
   LEADERSHIP_TRANSFER,
   NEW_COLUMN,
   /** The creation of another table, which is dropped again half of the time. */
-  NEW_TABLE
+  NEW_TABLE,
+  /** One direction of some of a node's connections delivers nothing for a while. */
+  STALLED_CONNECTION,
+  /** The same permanently and without a reset, as when a firewall forgets a connection. */
+  DEAD_CONNECTION,
+  CLIENT_PAUSE
 }

@@ -12,7 +12,9 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
+import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
@@ -101,6 +103,11 @@ public final class FaultSchedule {
     return random.nextBoolean() ? anyNode : cluster.findLeader(pickGroup()).orElse(anyNode);
   }
 
+  private SimulatedClient pickClient() {
+    var clients = workload.getClients();
+    return clients.get(random.nextInt(clients.size())).getClient();
+  }
+
   private long pickGroup() {
     return random.nextInt(4) == 0
         ? GroupIds.CONTROLLER
@@ -159,8 +166,7 @@ public final class FaultSchedule {
         yield run(() -> blockOneWay(host, otherHost), network::heal);
       }
       case CLIENT_PARTITION -> {
-        var clients = workload.getClients();
-        String clientHost = clients.get(random.nextInt(clients.size())).getClient().hostName();
+        String clientHost = pickClient().hostName();
         yield run(() -> blockOneWay(host, clientHost), network::heal);
       }
       case CONNECTION_RESET -> run(() -> network.resetConnections(host, random.nextDouble()));
@@ -193,6 +199,12 @@ public final class FaultSchedule {
       case LEADERSHIP_TRANSFER -> run(() -> transferLeadership(node));
       case NEW_COLUMN -> run(this::addColumn);
       case NEW_TABLE -> createTable();
+      case STALLED_CONNECTION -> network.stallConnections(host, random.nextDouble(0.5));
+      case DEAD_CONNECTION -> run(() -> network.stallConnections(host, random.nextDouble(0.5)));
+      case CLIENT_PAUSE -> {
+        SimulatedProcess process = pickClient().process();
+        yield run(process::pause, process::resume);
+      }
     };
   }
 

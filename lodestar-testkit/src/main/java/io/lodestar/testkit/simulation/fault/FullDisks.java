@@ -16,18 +16,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills the disks of several nodes under load, with restarts and blob outages. With one exception,
- * nothing frees space from outside: the nodes must start on their full disks, release their WAL and
- * take writes again.
+ * Fills the disks of several nodes under load, with restarts and blob outages. Nothing frees space
+ * from outside: the nodes must start on their full disks, release their WAL and take writes again.
  */
 final class FullDisks {
-  /**
-   * Only the disk limits the WAL, and no replica moves to or from a full disk. The controller's
-   * reserve is not meant for a snapshot after every few entries.
-   */
+  /** Only the disk limits the WAL, and no replica moves to or from a full disk. */
   static final Map<String, String> SETTINGS =
       Map.of(
-          "controller.snapshot-entries", "1000",
           "wal.segment-size", "256KiB",
           "wal.retained-size", "1GiB",
           "wal.max-size", "1GiB",
@@ -41,12 +36,12 @@ final class FullDisks {
    */
   private static final long MIN_USED_BYTES = 6 << 20;
 
-  /** A burst of the load's largest writes, with their before-images. */
-  private static final int MAX_ENTRY_BYTES = 256 << 10;
+  /**
+   * Frequent snapshots grow the controller's reserve by 1 MiB, and its WAL by a segment of 1 MiB.
+   */
+  private static final long SNAPSHOT_BYTES = 2 << 20;
 
-  private static final Duration OPERATOR_DELAY = Duration.ofMinutes(1);
-
-  private static final Set<FaultKind> FAULTS =
+  static final Set<FaultKind> FAULTS =
       Set.of(
           FaultKind.KILL,
           FaultKind.GRACEFUL_STOP,
@@ -60,9 +55,11 @@ final class FullDisks {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final SplittableRandom random;
+  private final long minUsedBytes;
 
-  FullDisks(SimulatedCluster cluster) {
+  FullDisks(SimulatedCluster cluster, boolean hasFrequentSnapshots) {
     this.cluster = cluster;
+    minUsedBytes = MIN_USED_BYTES + (hasFrequentSnapshots ? SNAPSHOT_BYTES : 0);
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
   }
@@ -88,47 +85,15 @@ final class FullDisks {
     faults.stop();
     cluster.getBlobs().setFaultInjector((_, _) -> false);
     load.stop();
-    long operatorNanos = simulation.getNanoTime() + OPERATOR_DELAY.toNanos();
     cluster.pollUntil(
         "every disk has released its WAL",
-        () -> {
-          if (simulation.getNanoTime() > operatorNanos) {
-            enlargeDisksThatBlockLeader(workload);
-          }
-          return cluster.findProblem().isEmpty()
-              && cluster.getNodes().stream().noneMatch(node -> hasWal(node, Wal::isFull));
-        });
+        () ->
+            cluster.findProblem().isEmpty()
+                && cluster.getNodes().stream().noneMatch(node -> hasWal(node, Wal::isFull)));
     workload.writeToEveryBucket();
     // Its sessions would expire before the final writes.
     workload.restartAdminClient();
     cluster.getNodes().forEach(node -> node.getDisk().setCapacityBytes(Long.MAX_VALUE));
-  }
-
-  /**
-   * This is the one case in which {@code docs/runbook.md} asks for more space: a new leader's
-   * uncommitted entries do not fit in its followers' reserves, so it cannot start to tier.
-   */
-  private void enlargeDisksThatBlockLeader(Workload workload) {
-    for (int bucket = 0; bucket < workload.getTable().bucketCount(); bucket++) {
-      long groupId = workload.getGroupId(bucket);
-      boolean isBlocked =
-          cluster.getNodes().stream()
-              .anyMatch(
-                  node ->
-                      node.findReplica(groupId)
-                          .filter(
-                              replica ->
-                                  replica.getLeaderId() == node.getId() && !replica.isLeader())
-                          .isPresent());
-      for (SimulatedNode node : cluster.getNodes()) {
-        if (isBlocked
-            && node.findReplica(groupId).isPresent()
-            && hasWal(node, wal -> !wal.hasReserveFor(MAX_ENTRY_BYTES))) {
-          logger.info("Enlarging the disk of {}", node);
-          node.getDisk().setCapacityBytes(Long.MAX_VALUE);
-        }
-      }
-    }
   }
 
   private static boolean hasWal(SimulatedNode node, Predicate<Wal> condition) {
@@ -136,7 +101,7 @@ final class FullDisks {
   }
 
   private boolean canFill(SimulatedNode node) {
-    return node.getDisk().getUsedBytes() >= MIN_USED_BYTES;
+    return node.getDisk().getUsedBytes() >= minUsedBytes;
   }
 
   private void fillDisk(SimulatedNode node) {

@@ -72,7 +72,11 @@ public final class RandomRun {
     boolean reusesName = seed % 100 >= 40 && seed % 100 <= 47;
     boolean shiftsClocks = seed % 100 >= 48 && seed % 100 <= 55;
     boolean repeatsKeys = seed % 100 >= 56 && seed % 100 <= 63 && replicaCount == 3;
-    boolean fillsDisks = seed % 100 >= 80 && seed % 100 <= 83;
+    boolean snapshotsOnFullDisks = seed >= 100 && seed % 100 >= 84 && seed % 100 <= 86;
+    boolean fillsDisks = (seed % 100 >= 80 && seed % 100 <= 83) || snapshotsOnFullDisks;
+    boolean blocksMerges = seed >= 100 && seed % 100 >= 29 && seed % 100 <= 31;
+    boolean stallsConnections = seed >= 100 && seed % 100 >= 18 && seed % 100 <= 23;
+    boolean pausesClients = seed >= 100 && seed % 100 >= 26 && seed % 100 <= 28;
     boolean cutsLinks = seed % 100 >= 64 && seed % 100 <= 71;
     boolean replacesVoters = seed >= 100 && seed % 100 >= 4 && seed % 100 <= 11;
     boolean losesMajority =
@@ -80,6 +84,7 @@ public final class RandomRun {
             && !replacesVoters
             && !cutsLinks
             && !fillsDisks
+            && !blocksMerges
             && !repeatsKeys
             && (missesCreation
                 || hasFaultsDuringLoss
@@ -107,11 +112,23 @@ public final class RandomRun {
     }
     if (fillsDisks) {
       settings.putAll(FullDisks.SETTINGS);
+      settings.put("controller.snapshot-entries", snapshotsOnFullDisks ? "3" : "1000");
       settings.put("index.memory", pick(random, "512KiB", "64MiB"));
+    }
+    if (blocksMerges) {
+      settings.putAll(FullDisks.SETTINGS);
+      settings.put("wal.retained-size", "0");
     }
     if (shiftsClocks) {
       kinds.remove(FaultKind.CLOCK_JUMP);
       kinds.add(FaultKind.LEADERSHIP_TRANSFER);
+    }
+    if (stallsConnections) {
+      kinds.add(FaultKind.STALLED_CONNECTION);
+      kinds.add(FaultKind.DEAD_CONNECTION);
+    }
+    if (pausesClients) {
+      kinds.add(FaultKind.CLIENT_PAUSE);
     }
     if (losesMajority) {
       // A move in progress could leave a group with no survivor.
@@ -158,7 +175,9 @@ public final class RandomRun {
       } else if (repeatsKeys) {
         new RepeatedKeys(cluster, workload, shape).run();
       } else if (fillsDisks) {
-        new FullDisks(cluster).run(workload);
+        new FullDisks(cluster, snapshotsOnFullDisks).run(workload);
+      } else if (blocksMerges) {
+        SmallDisks.run(cluster, workload);
       } else if (replacesVoters) {
         UnindexedVoters.replaceNodes(cluster, workload);
       } else if (cutsLinks) {
@@ -231,8 +250,12 @@ public final class RandomRun {
 
   private static Set<FaultKind> drawFaultKinds(RandomGenerator random) {
     Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
+    // Later kinds are chosen by the seed's last digits, so that recorded seeds keep their
+    // schedules.
+    FaultKind[] choices =
+        EnumSet.range(FaultKind.KILL, FaultKind.NEW_TABLE).toArray(FaultKind[]::new);
     for (int remaining = pick(random, 2, 3, 5, 8, 30); remaining > 0; remaining--) {
-      kinds.add(pick(random, FaultKind.values()));
+      kinds.add(pick(random, choices));
     }
     return kinds;
   }

@@ -66,6 +66,13 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithStalledConnectionsPausedClientsOrSmallDisksKeepThePromises() {
+    LongStream.of(118, 119, 120, 126, 127, 129, 130, 184, 185)
+        .parallel()
+        .forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
     for (long seed = 0; seed < 4; seed++) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
