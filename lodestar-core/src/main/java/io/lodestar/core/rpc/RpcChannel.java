@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls in progress on one connection. */
 final class RpcChannel implements ConnectionListener {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record Call<R>(
       Class<R> responseType, CompletableFuture<R> result, EventLoop.Timer timer) {
@@ -47,6 +48,10 @@ final class RpcChannel implements ConnectionListener {
   private EventLoop.Timer idleTimer;
   private long nextCallId;
   private long receivedFrameCount;
+
+  /** The last response, or the later start of a call while none was in progress. */
+  private long silenceStartNanos;
+
   private boolean detached;
 
   RpcChannel(Network network, EventLoop loop, Address address, int endpoint, Runnable onDetached) {
@@ -80,8 +85,18 @@ final class RpcChannel implements ConnectionListener {
     EventLoop.Timer timer =
         loop.schedule(
             timeoutNanos, () -> expireCall(callId, method.name(), timeoutNanos, frameCountAtSend));
+    if (calls.isEmpty()) {
+      silenceStartNanos = loop.getNanoTime();
+    }
     calls.put(callId, new Call<>(method.responseType(), result, timer));
     connection.send(frame);
+  }
+
+  /** Keeps a retry off a connection that may be dead, long before the calls on it time out. */
+  void retireIfSilent() {
+    if (!calls.isEmpty() && loop.getNanoTime() - silenceStartNanos > MAX_SILENCE_NANOS) {
+      retire();
+    }
   }
 
   void close() {
@@ -96,9 +111,13 @@ final class RpcChannel implements ConnectionListener {
       throw new MalformedDataException("frame type " + frameType + " is not an RPC response");
     }
     receivedFrameCount++;
+    silenceStartNanos = loop.getNanoTime();
     Call<?> call = calls.remove(reader.readVarLong());
     if (call != null) {
       call.complete(reader);
+    }
+    if (detached && calls.isEmpty()) {
+      close();
     }
   }
 

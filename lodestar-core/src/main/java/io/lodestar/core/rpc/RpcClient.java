@@ -59,6 +59,10 @@ public final class RpcClient implements AutoCloseable {
   }
 
   private RpcChannel getChannel(Target target) {
+    RpcChannel current = channels.get(target);
+    if (current != null) {
+      current.retireIfSilent();
+    }
     return channels.computeIfAbsent(
         target,
         unused ->

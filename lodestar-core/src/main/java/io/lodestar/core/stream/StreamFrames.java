@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * The control frames of a stream connection. {@code docs/formats/stream.md} describes the exchange.
  */
 public final class StreamFrames {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** A server sends a heartbeat at the end of each such interval in which it sent no block. */
   public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -176,8 +176,10 @@ public final class StreamFrames {
     return frame;
   }
 
-  public static ByteWriter encodeHeartbeat() {
-    return startFrame(FrameType.STREAM_HEARTBEAT);
+  public static ByteWriter encodeHeartbeat(long receivedFrameCount) {
+    ByteWriter frame = startFrame(FrameType.STREAM_HEARTBEAT);
+    frame.writeVarLong(receivedFrameCount);
+    return frame;
   }
 
   static ByteWriter encodeSwitch(int subscriptionId) {

@@ -153,6 +153,7 @@ final class InboundLink {
     reply.writeVarLong(in.readVarLong());
     reply.writeVarLong(messageFrameCount);
     reply.writeVarLong(countMessageBytes(connection));
+    reply.writeVarLong(replies == null ? 0 : replies.getSentFrameCount());
     reply.writeByte(canAcknowledge() ? 1 : 0);
     listener.onSyncTimeReported(nodeId, in.readVarLong());
     for (int remaining = in.readCount(); remaining > 0; remaining--) {

@@ -71,6 +71,11 @@ final class OutboundLink implements ConnectionListener {
   private long deliveredByteCount;
   private int ticksSinceDelivery;
 
+  // The same for the replies that return on the message connection.
+  private long replyFrameCount;
+  private long replyByteCount;
+  private int ticksSinceReply;
+
   private boolean confirmationNeeded;
   private int ticksSinceAnswer;
 
@@ -128,6 +133,9 @@ final class OutboundLink implements ConnectionListener {
     if (awaitingPadding) {
       connections.messages.sendPadding();
     }
+    replyFrameCount = 0;
+    replyByteCount = 0;
+    ticksSinceReply = 0;
     deliveredByteCount = 0;
     ticksSinceDelivery = 0;
 
@@ -200,6 +208,7 @@ final class OutboundLink implements ConnectionListener {
     ticksSinceAnswer++;
     silentTicks++;
     ticksSinceDelivery++;
+    ticksSinceReply++;
     if (!reachable && connections != null && connections.heartbeats.isTlsHandshakePending()) {
       // The peer cannot answer yet. A timeout soon after the handshake would waste it, and each new
       // one takes CPU time from a peer that is already slow.
@@ -239,6 +248,7 @@ final class OutboundLink implements ConnectionListener {
     reader.wrap(frame, 0, frame.length);
     int type = reader.readByte();
     if (type == FrameType.PEER_MESSAGES) {
+      replyFrameCount++;
       while (reader.hasRemaining()) {
         peers
             .getListener()
@@ -292,6 +302,10 @@ final class OutboundLink implements ConnectionListener {
   private boolean readDeliveryReport(Round answered) {
     long frameCount = reader.readVarLong();
     long byteCount = reader.readVarLong();
+    if (!checkReplies(reader.readVarLong())) {
+      fail("it answers heartbeats, but its replies to messages do not arrive");
+      return false;
+    }
     boolean canAcknowledge = reader.readByte() != 0;
     if (frameCount >= answered.sentFrameCount()
         || byteCount != deliveredByteCount
@@ -324,6 +338,16 @@ final class OutboundLink implements ConnectionListener {
       peers.getListener().onPeerReset(node.id());
     }
     return true;
+  }
+
+  /** Returns false once no byte of the peer's pending replies has arrived for a timeout. */
+  private boolean checkReplies(long sentFrameCount) {
+    long byteCount = requireNonNull(connections).messages.getConnection().getReceivedByteCount();
+    if (replyFrameCount >= sentFrameCount || byteCount != replyByteCount) {
+      replyByteCount = byteCount;
+      ticksSinceReply = 0;
+    }
+    return ticksSinceReply <= peers.getTimeout().getTicks() + options.retryTicks();
   }
 
   private boolean isCurrent(Connection connection) {

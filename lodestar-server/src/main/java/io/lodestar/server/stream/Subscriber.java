@@ -34,6 +34,9 @@ final class Subscriber implements ConnectionListener {
   /** Encoding this much with a publication delays the others by about 20 ms. */
   private static final int MAX_JOIN_BYTES = 8 << 20;
 
+  /** Blocks replace a heartbeat, but do not tell the reader whether its own frames arrive. */
+  private static final int MAX_SKIPPED_HEARTBEAT_COUNT = 3;
+
   private final StreamEndpoint endpoint;
   private final Connection connection;
   private final Multiplexer<Subscriber>.Sender sender;
@@ -53,6 +56,8 @@ final class Subscriber implements ConnectionListener {
 
   private long joiningBytes;
   private long sentBlockCount;
+  private long receivedFrameCount;
+  private int skippedHeartbeatCount;
   private int announcedColumnCount;
   private boolean catchUpPending;
   private boolean sentSinceHeartbeat;
@@ -70,6 +75,7 @@ final class Subscriber implements ConnectionListener {
 
   @Override
   public void onFrame(Connection unused, byte[] frame) {
+    receivedFrameCount++;
     var body = new ByteReader(frame);
     int frameType = body.readByte();
     if ((frameType == FrameType.STREAM_SUBSCRIBE) != (request == null)) {
@@ -176,8 +182,10 @@ final class Subscriber implements ConnectionListener {
 
   /** Called once per heartbeat interval. */
   void sendHeartbeat() {
-    if (!sentSinceHeartbeat && connection.isWritable()) {
-      sender.selectSubscription().send(StreamFrames.encodeHeartbeat());
+    if ((!sentSinceHeartbeat || ++skippedHeartbeatCount > MAX_SKIPPED_HEARTBEAT_COUNT)
+        && connection.isWritable()) {
+      skippedHeartbeatCount = 0;
+      sender.selectSubscription().send(StreamFrames.encodeHeartbeat(receivedFrameCount));
     }
     sentSinceHeartbeat = false;
   }

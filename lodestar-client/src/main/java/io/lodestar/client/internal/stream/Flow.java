@@ -1,6 +1,7 @@
 package io.lodestar.client.internal.stream;
 
 import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.protocol.FrameType;
@@ -27,6 +28,9 @@ final class Flow implements ConnectionListener {
   /** A probe delays no bucket, so it can wait for a slow handshake. */
   private static final int MAX_SILENT_PROBE_CHECK_COUNT = 50;
 
+  /** High, because a congested network can delay an acknowledgment by seconds. */
+  private static final int MAX_UNACKNOWLEDGED_CHECK_COUNT = 50;
+
   private static final int MIN_GRANT_BYTES = 128 << 10;
 
   private final Key key;
@@ -38,6 +42,11 @@ final class Flow implements ConnectionListener {
   private long creditBytes;
   private long checkedByteCount;
   private int silentCheckCount;
+  private long sentFrameCount;
+  private long acknowledgedFrameCount;
+  private int unacknowledgedCheckCount;
+  private boolean hasNewHeartbeat;
+  private boolean answered;
   private boolean closed;
 
   Flow(
@@ -50,7 +59,7 @@ final class Flow implements ConnectionListener {
     this.multiplexer = multiplexer;
     tableId = request.tableId();
     sender = multiplexer.addSubscription(this);
-    sender.selectSubscription().send(request.encode());
+    sendFrame(request.encode());
   }
 
   Key getKey() {
@@ -66,7 +75,7 @@ final class Flow implements ConnectionListener {
   }
 
   void addBucket(OffsetRange range) {
-    sender.selectSubscription().send(StreamFrames.encodeAddBucket(range));
+    sendFrame(StreamFrames.encodeAddBucket(range));
   }
 
   /**
@@ -75,7 +84,7 @@ final class Flow implements ConnectionListener {
   void grantCredit(int windowBytes) {
     int byteCount = (int) (windowBytes - creditBytes);
     if (byteCount >= MIN_GRANT_BYTES) {
-      sender.selectSubscription().send(StreamFrames.encodeCredit(byteCount));
+      sendFrame(StreamFrames.encodeCredit(byteCount));
       creditBytes = windowBytes;
     }
   }
@@ -88,7 +97,33 @@ final class Flow implements ConnectionListener {
     long byteCount = multiplexer.getConnection().getReceivedByteCount();
     silentCheckCount = byteCount == checkedByteCount ? silentCheckCount + 1 : 0;
     checkedByteCount = byteCount;
-    return silentCheckCount >= (isProbe ? MAX_SILENT_PROBE_CHECK_COUNT : MAX_SILENT_CHECK_COUNT);
+    return checkLostFrames()
+        || silentCheckCount >= (isProbe ? MAX_SILENT_PROBE_CHECK_COUNT : MAX_SILENT_CHECK_COUNT);
+  }
+
+  /**
+   * Returns whether the server keeps sending but receives nothing, as behind a proxy that is stuck
+   * in one direction. It would wait for a bucket or for credit indefinitely.
+   */
+  private boolean checkLostFrames() {
+    if (acknowledgedFrameCount < sentFrameCount && (hasNewHeartbeat || !answered)) {
+      unacknowledgedCheckCount++;
+    }
+    hasNewHeartbeat = false;
+    return unacknowledgedCheckCount >= MAX_UNACKNOWLEDGED_CHECK_COUNT;
+  }
+
+  private void sendFrame(ByteWriter frame) {
+    sentFrameCount++;
+    sender.selectSubscription().send(frame);
+  }
+
+  private void handleHeartbeat(long receivedFrameCount) {
+    hasNewHeartbeat = true;
+    if (receivedFrameCount > acknowledgedFrameCount) {
+      acknowledgedFrameCount = receivedFrameCount;
+      unacknowledgedCheckCount = 0;
+    }
   }
 
   void close() {
@@ -101,6 +136,7 @@ final class Flow implements ConnectionListener {
     if (closed) {
       return;
     }
+    answered = true;
     session.recordAnswer(this);
     var body = new ByteReader(frame);
     int frameType = body.readByte();
@@ -114,7 +150,7 @@ final class Flow implements ConnectionListener {
           session.handleEvent(this, StreamFrames.BucketEvent.decode(body));
       case FrameType.STREAM_SCHEMA -> session.updateSchema(StreamFrames.decodeSchema(body));
       case FrameType.STREAM_SELECTION -> selection = ChangeBlock.readRanges(frame);
-      case FrameType.STREAM_HEARTBEAT -> {}
+      case FrameType.STREAM_HEARTBEAT -> handleHeartbeat(body.readVarLong());
       default -> throw new MalformedDataException("unexpected frame type " + frameType);
     }
   }

@@ -1,14 +1,24 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.config.Settings;
 import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +56,46 @@ class PartialLinkScenarioTest {
 
     assertThat(scenario.measureWrite()).isLessThan(MAX_STALL);
     scenario.verify();
+  }
+
+  /** On a slow network, the replies to appends return on the leader's connection. */
+  @Test
+  void connectionsThatLoseOnlyTheRepliesAreReplaced() {
+    scenario.network.setLatency(Duration.ofMillis(10));
+    scenario.runMillis(5000);
+    List<SimulatedNode> followers = scenario.listFollowers();
+    for (SimulatedNode node : followers) {
+      node.getHost().setFrameDelay(frame -> frame[0] == FrameType.PEER_MESSAGES ? DROP_NANOS : 0);
+    }
+    var write = scenario.client.write(Scenario.addStock(1));
+    scenario.runMillis(300);
+    followers.forEach(node -> node.getHost().setFrameDelay(_ -> 0));
+
+    scenario.simulation.runUntil("the write completes", MAX_STALL, write::isDone);
+    scenario.verify();
+  }
+
+  @Test
+  void callAvoidsConnectionThatHasAnsweredNothingForSeconds() {
+    SimulatedClient client = scenario.cluster.startClient(SimulatedCluster.TIMEOUT);
+    Supplier<CompletableFuture<Empty>> ping =
+        () ->
+            getContext(client.client())
+                .getRpc()
+                .call(
+                    new Address(leader.getHostName(), Settings.DEFAULT_PORT),
+                    RpcServer.PING,
+                    Empty.INSTANCE,
+                    DROP_NANOS);
+    scenario.await(ping.get());
+    scenario.network.stallConnections(client.hostName(), 1);
+    var lostCall = ping.get();
+    scenario.runMillis(6000);
+    var retry = ping.get();
+    scenario.runMillis(100);
+
+    assertThat(retry).isCompleted();
+    assertThat(lostCall).isNotDone();
   }
 
   @Test
