@@ -264,6 +264,12 @@ final class RebuildTest {
     shopCount = LARGE_ROW_COUNT;
     startCluster(seed);
     SimulatedNode leader = cluster.findLeader(workload.getGroupId(0)).orElseThrow();
+    // No scan reads the output of an unfinished merge.
+    cluster.pollUntil(
+        "all large run files are in use",
+        () ->
+            listLargeRunFiles(leader).stream().mapToLong(file -> getFileSize(leader, file)).sum()
+                <= getBucket(leader).getReadyIndex().getDiskBytes());
     Path damagedFile = damageLargestRun(leader);
     var failure = new CompletableFuture<Throwable>();
     try (IndexCursor cursor = getBucket(leader).getReadyIndex().openSnapshot(KeyRange.ALL)) {
