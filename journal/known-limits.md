@@ -34,7 +34,8 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | No survivor has a log, and one is wiped | [Open](bug-wiped-survivor-blocks-new-log.md) |
 | A controller's survivor restarts just after a loss, and waits for a learner | [Fixed](bug-restarted-survivor-waits-for-learner.md) |
 | A graceful stop on a full disk does not end | Not reproduced in eight stops of that build, which each took 40 s |
-| Promise checks that never finished; a segmentation fault of the JVM | Not examined yet |
+| Promise checks that never finished | Not reproduced: seed 42 with five nodes and 300 s of load ended after 404 s without a violation, on a busy machine of 32 cores. Both earlier runs were ended from outside, and a run injects every fault even if that takes longer than `--seconds`. The stall of three minutes stays unexplained. |
+| A segmentation fault of the JVM | Not reproduced, and no attempt was made: it took generational Shenandoah with compact headers, and no launcher sets either option |
 | Elections discard bases in progress | [Fixed](bug-elections-discard-bases.md) |
 | An index copy starts again during a blob outage | [Open](bug-index-copy-restarts-in-blob-outage.md) |
 | An index copy does not return to a failed peer, and history repairs no single range | Breaks no promise: the rebuild only takes longer |
@@ -50,22 +51,24 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | **Eased tests** | |
 | Larger files in the cut-link seeds | [Fixed](bug-small-files-exceed-lag.md), and the test is restored |
 | The model-based test avoids known wrong answers | Restored for [Python's filters](bug-python-row-filter-wrong-rows.md) and [exports](bug-sql-casts-values.md). It still restricts Iceberg's Java reader, and its only fault is a pause. |
-| Restrictions of the full-disk schedule | [Open](bug-full-disks-block-new-leader.md) |
+| Restrictions of the full-disk schedule | [Fixed](bug-full-disks-block-new-leader.md) |
+| No random fault of one connection, paused client or disk too small for a merge | Added to the simulator, but not to the promise check. Dead connections showed three bugs, now fixed, in [replication](bug-lost-replies-stall-bucket.md), [streams](bug-one-way-connection-stalls-stream.md) and [control calls](bug-retries-reuse-dead-connection.md). The other two faults showed none. A disk that cannot merge fills up, and refuses writes until it is enlarged. |
 | Three failing seeds were not in CI | Fixed: [no leader](bug-survivor-without-replica-starts-no-log.md), [unknown key](bug-reused-key-block-numbers.md), [slow disk](bug-simulated-disk-stays-slow.md) |
 | The promise check accepts a refused `confirm-disk`, and a reader's failure after a declared loss | The first is [fixed](bug-new-table-blocks-recovery.md) for new tables, and the second [fixed](bug-declared-loss-refuses-valid-position.md) for logs that are proven complete. The check still accepts both. |
 | The audit's longer timeout | By reading, the test was wrong: one round at the configured rate [takes up to 135 s](continuous-audit.md), and no duration is promised |
 | The wait before the final scan by time | By reading, the checker was wrong: a future time is refused, and times are promised to 1 s |
 | The memory budget's margin of 1% | Pools have minimums, so they cannot add up exactly. `onlyPoolsAtTheirMinimumExceedBudget` allows only those, also at the former 1,000 MiB. |
 | Fewer iterations in `AmbiguousInputTest` | Restored; it passes |
-| A longer stall in `BandwidthSchedulerTest` | With the shorter one, the test's precondition fails: the rate is 4 MB/s instead of below 2.5. The cause is not examined yet. |
-| Refusals that the checkers tolerate; the seed of `NetworkPriorityTest` | Not examined yet |
+| A longer stall in `BandwidthSchedulerTest` | The test's precondition was wrong: live streams yield only after the other classes, about 5 s into the stall. Their limit ends after 1 s for every stall from 6 to 20 s, and the test now has both lengths. It does not require that of the lowest class, which rightly yields again while losses continue. |
+| Refusals that the checkers tolerate | Unchanged. By reading, each is a documented refusal and no wrong answer: a time that an unverified leader stamped, a write to a full WAL, and a key whose commit a survivor may not have seen. The random check of times would still miss needless refusals of earlier times. |
+| The seed of `NetworkPriorityTest` | Breaks no promise, since no catch-up time is promised. Seeds 1 to 16 all catch up, in 17 to 30 s where the link allows 20, with no write above 230 ms. Three still exceed the test's 26 s. |
 | **Contradictions between documents** | |
 | The lag bound has conditions | Fixed for [lack of CPU](bug-controller-elections-stall-history.md) and [a sole replica](bug-sole-replica-is-not-tiered.md); open for [the controller's majority](bug-controller-outage-stalls-history.md) |
 | `tiering.interval` can exceed the lag bound | [Fixed](bug-long-tiering-interval-exceeds-lag.md) |
 | "Never stale", and leases | [Fixed](bug-lease-with-stopped-clock.md) |
 | "Never lost", and its exceptions | Open for [restored disks](bug-restored-disks-lose-writes.md) and [declared losses](bug-declared-loss-drops-writes.md); [fixed](bug-foreign-restore-loses-history.md) for borrowed history |
 | "Once however often it is retried", and repetitions that do not renew a key | [Fixed](bug-refused-repetition-applies-twice.md) for refused ones; [open](bug-unreached-repetition-applies-twice.md) for undelivered ones |
-| "Cannot drift apart", and an index that differs from history | Not examined yet |
+| "Cannot drift apart", and an index that differs from history | By reading, no fault of the model causes that: an index has checksums, and the simulator compares each with the replay in every seed. The audit and its runbook are for unknown bugs and faulty memory; its test alters an index directly. |
 | A Flink sink does not notice a declared loss | [Fixed](bug-sink-misses-lost-writes.md) |
 | "Never reaches a dropped table" | [Open](bug-cut-off-node-shows-dropped-table.md) |
 | Import "does not guess", yet reads `1.234` as a fraction | The [manual](../docs/import.md#what-needs-an-option) now names this default. It applies only if nothing in the file suggests a decimal comma; a refusal would reject ordinary files with three decimals. |
