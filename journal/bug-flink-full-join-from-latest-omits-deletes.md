@@ -1,9 +1,13 @@
-# A full join from `latest` omits deletes
+# A full join from `latest` omitted deletes
 
-Status: open.
+Status: fixed.
 
-- **Found by** an independent tester (a model) of the Flink fixes.
-- **Trigger:** A Flink `FULL JOIN` starts from `latest`, and an older row is deleted.
-- **Symptom:** The row stays in the sink.
-- **Cause:** `RetractionRules.countsRows` omits unseen retractions here too. With `upsert-materialize` = `NONE`, that is a regression of 25a91908.
-- **Test:** `UnsafeOptionsIT.fullJoinFromLatestDeletesOlderRow`.
+**Found** by an independent tester (a model) of the Flink fixes, as a regression of 25a91908. An older row was deleted, and stayed in the sink.
+
+**Cause.** A full join counts the matches of both inputs, so the source omitted the retractions of rows that the job had never seen.
+
+**Fix.** Before a full join, the source inserts such a row and then retracts it. The counts stay right, and the retraction also passes Flink's materializer.
+
+**Test.** `UnsafeOptionsIT.fullJoinFromLatestDeletesOlderRow`.
+
+**Cost.** One more record at the first change of an older row. A sink without the buffering `checkpoints` can write that old row before the change.

@@ -1,9 +1,21 @@
-# A nondeterministic filter may lose retractions
+# A filter on the current time loses retractions
 
 Status: open.
 
-- **Found by** an independent tester (a model) of the connectors, by reading; it is not reproduced yet.
-- **Trigger:** A Flink query filters a changelog with `NOW()` or `RAND()` (suspected).
-- **Symptom:** Updated or deleted rows can stay in the result.
-- **Cause:** The filter can reject the retraction of a row that it accepted.
-- **Test:** `UnsafeOptionsIT.nondeterministicFilterDeletesRowsThatLeaveTheTable`.
+**Found** by an independent tester (a model) of the connectors, by reading, and then reproduced. A row passes `WHERE t > NOW()`, expires, and is deleted. It stays in the sink. So did a quarter of the deleted rows with `RAND() < 0.5`.
+
+**Cause.** Flink evaluates the filter again for a retraction, with any connector.
+
+**Partial fix.** A job whose filter depends on `RAND`, `RAND_INTEGER` or `UUID` fails at the source's first retraction, and names a deterministic filter (`RandomFilters`).
+
+**What remains.** A filter on the current time. Also, if two statements of one sink both have such a filter, a filter on metadata or a lookup join, the [sink cannot tell](bug-flink-union-rows-still-deletes-moved-row.md) whose retraction of an unseen row it has.
+
+**Other attempts.** All were rejected by reading.
+
+| Option | Result |
+|---|---|
+| Failing at the first retraction | Stops jobs whose rows change only before they expire, which are right |
+| Failing at the retraction of an expired row | The source does not know whether the row had passed the filter |
+| Passing all retractions, by changing the generated code | Deletes rows that never passed, such as those of a backfill, and corrupts aggregates |
+
+**Tests.** `UnsafeOptionsIT.randomFilterFailsAtFirstRetraction` covers the fix, and `filterOnCurrentTimeDeletesExpiredRowThatLeavesTheTable` is expected to fail.

@@ -86,6 +86,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | The Java client's idempotency keys are not per caller | [Fixed](bug-java-idempotency-keys-not-per-caller.md) |
 | `close()` on an interrupted thread | [Fixed](bug-interrupted-close-drops-writes.md) |
 | A refused `CREATE OR REPLACE TABLE` in Flink drops the table | [Fixed](bug-flink-replace-table-drops-rows.md) |
+| `FencedWriter` has no format version | No bug: it is a part of version 5 of the bucket state, which no earlier build wrote |
 | A failed drain leaves join rows | [Fixed](bug-flink-failed-drain-keeps-join-rows.md) |
 | A sink with another parallelism than its source | [Fixed](bug-flink-sink-parallelism-reorders-changes.md) |
 | Import accepts a JSON exponent as an integer key | [Fixed](bug-import-silent-misreads.md) |

@@ -3,6 +3,8 @@ package io.lodestar.flink;
 import com.google.common.collect.Streams;
 import java.lang.reflect.Field;
 import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.jobgraph.OperatorID;
@@ -19,6 +21,8 @@ import org.apache.flink.util.StringUtils;
 
 /** Reaches the parts of a task for which Flink gives connectors no API, by reflection. */
 public final class TaskEnvironments {
+  private static final Map<Class<?>, Map<String, Field>> FIELDS = new ConcurrentHashMap<>();
+
   private TaskEnvironments() {}
 
   public static StreamingRuntimeContext getRuntimeContext(FunctionContext context) {
@@ -43,15 +47,24 @@ public final class TaskEnvironments {
   }
 
   public static StreamOperator<?> getOperator(StreamingRuntimeContext context) {
-    Object task = readField(RuntimeEnvironment.class, "containingTask", getEnvironment(context));
     var chain =
-        (OperatorChain<?, ?>)
-            readField(StreamTask.class, "operatorChain", readField(Task.class, "invokable", task));
+        (OperatorChain<?, ?>) readField(StreamTask.class, "operatorChain", getStreamTask(context));
     return Streams.stream(chain.getAllOperators())
         .<StreamOperator<?>>map(StreamOperatorWrapper::getStreamOperator)
         .filter(operator -> operator.getOperatorID().equals(getOperatorId(context)))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns whether the task has taken the savepoint of a stop-with-savepoint with this id. */
+  public static boolean isStoppingAt(RuntimeContext context, long checkpointId) {
+    return Long.valueOf(checkpointId)
+        .equals(readField(StreamTask.class, "syncSavepoint", getStreamTask(context)));
+  }
+
+  private static Object getStreamTask(RuntimeContext context) {
+    Object task = readField(RuntimeEnvironment.class, "containingTask", getEnvironment(context));
+    return readField(Task.class, "invokable", task);
   }
 
   private static OperatorID getOperatorId(StreamingRuntimeContext context) {
@@ -66,9 +79,15 @@ public final class TaskEnvironments {
     }
   }
 
+  /** Caches the field, because some are read for each record. */
   private static Field findField(Class<?> owner, String name) throws NoSuchFieldException {
-    Field field = owner.getDeclaredField(name);
-    field.setAccessible(true);
+    Map<String, Field> fields = FIELDS.computeIfAbsent(owner, unused -> new ConcurrentHashMap<>());
+    Field field = fields.get(name);
+    if (field == null) {
+      field = owner.getDeclaredField(name);
+      field.setAccessible(true);
+      fields.put(name, field);
+    }
     return field;
   }
 

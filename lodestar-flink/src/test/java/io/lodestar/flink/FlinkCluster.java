@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.launcher.Polling;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,16 +15,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
+import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointException;
+import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.AccessExecutionGraph;
 import org.apache.flink.runtime.executiongraph.AccessExecutionVertex;
+import org.apache.flink.runtime.jobmaster.JobMasterGateway;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
+import org.apache.flink.runtime.taskmanager.TaskExecutionState;
 import org.apache.flink.table.api.TableEnvironment;
 
 /** A Flink session cluster in this process. Its jobs restart without limit. */
@@ -36,7 +42,8 @@ public final class FlinkCluster implements AutoCloseable {
       Map.of(
           "execution.checkpointing.interval", "100d", "execution.checkpointing.min-pause", "100d");
 
-  static final Map<String, String> ADAPTIVE_SCHEDULER = Map.of("jobmanager.scheduler", "adaptive");
+  public static final Map<String, String> ADAPTIVE_SCHEDULER =
+      Map.of("jobmanager.scheduler", "adaptive");
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
@@ -50,7 +57,7 @@ public final class FlinkCluster implements AutoCloseable {
     this(savepointDirectory, Map.of());
   }
 
-  FlinkCluster(Path savepointDirectory, Map<String, String> settings) throws Exception {
+  public FlinkCluster(Path savepointDirectory, Map<String, String> settings) throws Exception {
     this(savepointDirectory, settings, MiniCluster.HaServices.CONFIGURED);
   }
 
@@ -106,6 +113,30 @@ public final class FlinkCluster implements AutoCloseable {
     startTaskManager();
   }
 
+  /** As after a heartbeat timeout, the JobManager replaces the task without its knowledge. */
+  public static void reportFailureToJobManager(RuntimeContext task) throws Exception {
+    Environment environment = TaskEnvironments.getEnvironment(task);
+    var gateway =
+        (JobMasterGateway)
+            FieldUtils.readField(environment.getGlobalAggregateManager(), "jobMasterGateway", true);
+    gateway
+        .updateTaskExecutionState(
+            new TaskExecutionState(
+                environment.getExecutionId(), ExecutionState.FAILED, new IOException("timeout")))
+        .get();
+  }
+
+  /** The task writes its current record and no later one, as if it learned of its cancellation. */
+  public static void cancelAfterCurrentRecord(RuntimeContext task) {
+    TaskEnvironments.getEnvironment(task)
+        .getMainMailboxExecutor()
+        .execute(
+            () -> {
+              throw new IOException("the task is cancelled");
+            },
+            "cancellation");
+  }
+
   void stopTaskManager() {
     miniCluster.terminateTaskManager(taskManagerIndex++).join();
   }
@@ -143,7 +174,7 @@ public final class FlinkCluster implements AutoCloseable {
   }
 
   /** Waits until the job has ended, and asserts that it has not failed. */
-  void waitUntilFinished(JobID job) {
+  public void waitUntilFinished(JobID job) {
     Polling.waitUntil("the job has ended", TIMEOUT, () -> hasEnded(job));
     AccessExecutionGraph graph = getGraph(job);
     assertThat(graph.getState())
@@ -188,7 +219,8 @@ public final class FlinkCluster implements AutoCloseable {
     return triggerSavepoint(job, /* cancelsJob= */ true);
   }
 
-  String takeSavepoint(JobID job) {
+  @CanIgnoreReturnValue
+  public String takeSavepoint(JobID job) {
     return triggerSavepoint(job, /* cancelsJob= */ false);
   }
 

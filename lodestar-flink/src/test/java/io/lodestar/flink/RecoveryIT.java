@@ -237,6 +237,11 @@ class RecoveryIT {
   }
 
   @Test
+  void resumesSavepointOfSharedScanWithLimit() {
+    flink.waitUntilRunning(resumeSharedScan(UNION_BRANCH + " ORDER BY units DESC LIMIT 3"));
+  }
+
+  @Test
   void planWithoutWatermarkPushdownIsRefusedIfFilterUsesWatermark() {
     JobID job =
         resumeSharedScan(UNION_BRANCH + " WHERE created_at > CURRENT_WATERMARK(created_at)");

@@ -251,7 +251,9 @@ class RetractionIT {
     delayEnd.complete(true);
     flink.stopWithSavepoint(job, true);
 
-    assertThat(cluster.scanRows(sink)).as("the rows after rescaling").containsAll(expected);
+    assertThat(cluster.scanRows(sink))
+        .as("the rows after rescaling")
+        .isEqualTo(cluster.scanRows(orders.getInfo().name()));
   }
 
   @Test

@@ -17,7 +17,6 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.protocol.WriterToken;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
@@ -34,7 +33,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichFilterFunction;
@@ -43,21 +41,20 @@ import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.configuration.Configuration;
-import org.apache.flink.runtime.execution.Environment;
-import org.apache.flink.runtime.execution.ExecutionState;
-import org.apache.flink.runtime.jobmaster.JobMasterGateway;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
-import org.apache.flink.runtime.taskmanager.TaskExecutionState;
 import org.apache.flink.streaming.api.checkpoint.CheckpointedFunction;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.runtime.operators.sink.InitContextBase;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.functions.ScalarFunction;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -85,6 +82,7 @@ class SinkRecoveryIT {
   private Table orders;
   private Table payments;
   private String sink;
+  private final Map<String, String> commonSettings = new HashMap<>();
 
   /** Returns a string of {@code length} characters, and reports the first long one. */
   public static final class RepeatCharacter extends ScalarFunction {
@@ -212,7 +210,7 @@ class SinkRecoveryIT {
     orders.upsertRow(createRow(0, PAUSED_AMOUNT));
     RuntimeContext task = pausedTask.get();
     orders.upsertRow(createRow(0, 100));
-    reportFailureToJobManager(task);
+    FlinkCluster.reportFailureToJobManager(task);
     cluster.waitForRows(sink, Set.of(createRow(0, 100)));
 
     resumeAndEndTask(task);
@@ -243,7 +241,7 @@ class SinkRecoveryIT {
     flink = new FlinkCluster(directory, FlinkCluster.ADAPTIVE_SCHEDULER);
     orders.upsertRow(createRow(0, 1));
     startCopy(new PausingSink(createSink()), Map.of("restart-strategy.fixed-delay.attempts", "1"));
-    reportFailureToJobManager(pausedTask.get());
+    FlinkCluster.reportFailureToJobManager(pausedTask.get());
     cluster.waitForRows(sink, Set.of(createRow(0, 1)));
 
     pauseEnd.complete(true);
@@ -427,17 +425,85 @@ class SinkRecoveryIT {
     return job;
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void resumedJobKeepsUpdatesThatFollowedItsStop(String chainsOperators) {
+    createRows(0, 10, 1).forEach(orders::upsertRow);
+    commonSettings.put("pipeline.operator-chaining.enabled", chainsOperators);
+    var settings = runJoinUntilStopReleases(createRows(0, 10, 1), MANUAL_CHECKPOINTS);
+    createRows(0, 10, 7).forEach(cluster.client.openTable(sink)::upsertRow);
+    settings.put("parallelism.default", "3");
+
+    settings = runJoinAndStop(runJoinAndStop(settings));
+
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 10, 7));
+    orders.upsertRow(createRow(0, 2));
+    var unused =
+        runJoinUntilStopReleases(
+            Sets.union(Set.of(createRow(0, 2)), createRows(1, 10, 7)), settings);
+  }
+
   @Test
-  @ExpectedFailure(bug = "flink-resume-rewrites-released-rows", symptom = "the other writer's row")
-  void resumedJobKeepsUpdateThatFollowedItsStop() {
-    orders.upsertRow(createRow(0, 1));
-    Map<String, String> settings =
-        runJoinUntilStopReleases(createRows(0, 1, 1), MANUAL_CHECKPOINTS);
-    cluster.client.openTable(sink).upsertRow(createRow(0, 7));
+  void rollbackToStopWritesItsReleasedRowsAgain() {
+    createRows(0, 10, 1).forEach(orders::upsertRow);
+    var settings = runJoinUntilStopReleases(createRows(0, 10, 1), MANUAL_CHECKPOINTS);
+    orders.upsertRow(createRow(10, 1));
+    var unused = runJoinUntilStopReleases(createRows(0, 11, 1), settings);
+    orders.deleteRow(Row.of("id", 10));
+    settings.putAll(CHECKPOINTS);
+    settings.remove("execution.checkpointing.min-pause");
 
-    var unused = runJoinAndStop(settings);
+    flink.waitUntilRunning(startJoin("", settings));
 
-    assertThat(cluster.scanRows(sink)).as("the other writer's row").containsOnly(createRow(0, 7));
+    cluster.waitForRows(sink, createRows(0, 10, 1));
+  }
+
+  /** Without the description of a Top-N, the first job has the plan of earlier releases. */
+  @Test
+  void boundedJobAppliesRetractionsThatEarlierReleaseHeld() throws Exception {
+    JobID job = startBoundedRetractions("Map", Map.of());
+    // This row follows the retractions.
+    cluster.waitForRows(sink, createRows(0, 3, 1));
+    String savepoint = flink.stopWithSavepoint(job, false);
+
+    job =
+        startBoundedRetractions(
+            "Rank(select=[id])", Map.of("execution.state-recovery.path", savepoint));
+    pausedTaskEnd.get();
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink)).containsOnly(createRow(2, 1));
+  }
+
+  /** The first job retracts ids 0 and 1. The resumed job adds id 1 again, and retracts it. */
+  private JobID startBoundedRetractions(String description, Map<String, String> settings)
+      throws Exception {
+    var environment =
+        new StreamExecutionEnvironment(Configuration.fromMap(flink.getSettings(settings)))
+            .setParallelism(1);
+    var address = new ClusterAddress(cluster.processes.getServers(), null, Duration.ofMinutes(10));
+    TableBinding binding = address.bindTable(sink);
+    boolean isResumed = !settings.isEmpty();
+    environment
+        .fromSequence(0, Long.MAX_VALUE - 1)
+        .<RowData>flatMap(
+            (index, output) -> {
+              if (isResumed ? !pausedTaskEnd.isDone() : index == 0) {
+                for (int id = isResumed ? 1 : 0; id < 2; id++) {
+                  output.collect(GenericRowData.of(id, 1));
+                  output.collect(GenericRowData.ofKind(RowKind.DELETE, id, 1));
+                }
+                output.collect(GenericRowData.of(2, 1));
+              }
+              if (isResumed) {
+                pausedTaskEnd.complete(true);
+              }
+              Thread.sleep(1);
+            },
+            InternalTypeInfo.of(binding.rowType()))
+        .setDescription(description)
+        .sinkTo(new LodestarSink(binding));
+    return environment.executeAsync().getJobID();
   }
 
   @Test
@@ -609,7 +675,9 @@ class SinkRecoveryIT {
     return savepoint;
   }
 
-  private JobID startJoin(String hint, Map<String, String> settings) {
+  private JobID startJoin(String hint, Map<String, String> overrides) {
+    var settings = new HashMap<>(commonSettings);
+    settings.putAll(overrides);
     return FlinkCluster.submitJob(
         cluster.createEnvironment(flink.getSettings(settings)),
         "INSERT INTO %s %s SELECT o.* FROM orders%d o LEFT JOIN payments%d p ON o.id = p.id WHERE p.id IS NULL"
@@ -640,28 +708,8 @@ class SinkRecoveryIT {
     return new LodestarSink(cluster.getAddress().bindTable(sink)).withBuffering(Buffering.NONE);
   }
 
-  /** As after a heartbeat timeout, the JobManager replaces the task without its knowledge. */
-  private static void reportFailureToJobManager(RuntimeContext task) throws Exception {
-    Environment environment = TaskEnvironments.getEnvironment(task);
-    var gateway =
-        (JobMasterGateway)
-            FieldUtils.readField(environment.getGlobalAggregateManager(), "jobMasterGateway", true);
-    gateway
-        .updateTaskExecutionState(
-            new TaskExecutionState(
-                environment.getExecutionId(), ExecutionState.FAILED, new IOException("timeout")))
-        .get();
-  }
-
-  /** The task writes its current record and no later one, as if it learned of its cancellation. */
   private static void resumeAndEndTask(RuntimeContext task) throws Exception {
-    TaskEnvironments.getEnvironment(task)
-        .getMainMailboxExecutor()
-        .execute(
-            () -> {
-              throw new IOException("the task is cancelled");
-            },
-            "cancellation");
+    FlinkCluster.cancelAfterCurrentRecord(task);
     pauseEnd.complete(true);
     pausedTaskEnd.get();
   }

@@ -10,10 +10,12 @@ import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.table.api.TableEnvironment;
@@ -107,6 +109,7 @@ class UnsafeOptionsIT {
   @ValueSource(
       strings = {
         "SELECT id, sku FROM changes WHERE change_offset <> 1",
+        "SELECT c.id, p.sku FROM changes c JOIN products p ON p.id = c.sku AND c.change_offset < p.sku",
         "SELECT id, sku FROM timed_changes WHERE changed_at < TO_TIMESTAMP_LTZ(9999999999, 0)",
         "SELECT CAST(change_offset + 1 AS INT), MAX(sku) FROM changes GROUP BY CAST(change_offset + 1 AS INT)",
         "SELECT sku, CAST(SUM(change_offset) AS INT) FROM changes GROUP BY sku",
@@ -128,6 +131,10 @@ class UnsafeOptionsIT {
       strings = {
         "SELECT id, CAST(change_offset AS INT) FROM changes WHERE sku <> 5",
         "SELECT id, sku FROM changes WHERE change_offset >= 0 AND sku <> 5",
+        "SELECT id, sku FROM timed_changes WHERE YEAR(changed_at) >= 2001 AND changed_at + INTERVAL '1' DAY > NOW()",
+        "SELECT id, sku FROM timed_changes WHERE changed_at BETWEEN NOW() - INTERVAL '1' DAY AND NOW() + INTERVAL '1' MINUTE",
+        "SELECT id, sku FROM timed_changes WHERE DATE_FORMAT(changed_at, 'yyyy-MM') > '2001' AND TIMESTAMPDIFF(DAY, CAST(changed_at AS TIMESTAMP(3)), LOCALTIMESTAMP) < 3",
+        "SELECT c.id, p.sku FROM changes c JOIN products p ON p.id = c.sku AND c.change_offset + 9 >= p.sku",
         "SELECT id, sku FROM timed_changes WHERE changed_at > TIMESTAMP '2001-01-01 00:00:00'",
         "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.id",
         "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.sku",
@@ -222,6 +229,33 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).isEqualTo(expected);
   }
 
+  /**
+   * The join's sink holds the retraction, here until the drain, and the other sink has no buffer.
+   */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-unmerged-sinks-delete-moved-row",
+      symptom = "the rows after the move")
+  void rowThatMovesBetweenStatementsOfSeparateSinksStays() {
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+                .formatted(
+                    formatInsert(
+                        "SELECT o.id, p.sku FROM timed_changes o JOIN products p ON p.id = o.sku WHERE o.sku < 5 ON CONFLICT DO DEDUPLICATE"),
+                    formatInsert("SELECT id, sku FROM timed_changes WHERE sku >= 5")),
+            Map.of("parallelism.default", "1"));
+    waitForSinkRow(1);
+
+    orders.upsertRow(createRow(1, 7));
+    Polling.waitUntil(
+        "the row has changed",
+        TIMEOUT,
+        () -> !cluster.scanRows(sink.getInfo().name()).contains(FIRST_ROW));
+
+    assertThat(drainJob(job)).as("the rows after the move").containsOnly(createRow(1, 7), LAST_ROW);
+  }
+
   @Test
   void boundedQueryWritesOnlyItsFinalResult() {
     Row existing = createRow(1, 7);
@@ -237,25 +271,52 @@ class UnsafeOptionsIT {
         .containsExactlyInAnyOrder(existing, LAST_ROW);
   }
 
-  /** Each order stays with a probability of 1/4. */
-  @Test
-  @ExpectedFailure(
-      bug = "flink-nondeterministic-filter-loses-retractions",
-      symptom = "the remaining orders")
-  void nondeterministicFilterDeletesRowsThatLeaveTheTable() {
-    JobID job = startJob("SELECT id, sku FROM orders WHERE id < 100 OR RAND() < 0.5");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, sku FROM orders WHERE sku = 1 OR RAND() < 0.5",
+        "SELECT id, sku FROM (SELECT id, sku, RAND() r FROM orders) WHERE sku = 1 OR r < 0.5 AND r > 0.1"
+      })
+  void randomFilterFailsAtFirstRetraction(String query) {
+    JobID job = startJob(query);
+    waitForSinkRow(1);
 
-    for (int id = 100; id < 200; id++) {
-      orders.upsertRow(createRow(id, 1));
-      orders.deleteRow(Row.of("id", id));
-    }
+    orders.upsertRow(createRow(1, 2));
 
-    assertThat(drainJob(job)).as("the remaining orders").containsOnly(FIRST_ROW, LAST_ROW);
+    assertThat(flink.waitForFailure(job)).contains("filter by a hash of the key");
+    assertThat(cluster.scanRows(sink.getInfo().name())).containsOnly(FIRST_ROW);
   }
 
   @Test
-  @ExpectedFailure(bug = "flink-full-join-from-latest-omits-deletes", symptom = STALE_ROW)
-  void fullJoinFromLatestDeletesOlderRow() {
+  @ExpectedFailure(bug = "flink-nondeterministic-filter-loses-retractions", symptom = STALE_ROW)
+  void filterOnCurrentTimeDeletesExpiredRowThatLeavesTheTable() {
+    JobID job =
+        startJob("SELECT id, 1 FROM orders WHERE id = 9 OR TO_TIMESTAMP_LTZ(sku, 0) > NOW()");
+    flink.waitUntilRunning(job);
+    var expirySecond = new AtomicLong();
+    Polling.waitUntil(
+        "the order has passed the filter",
+        TIMEOUT,
+        () -> {
+          if (expirySecond.get() < Instant.now().getEpochSecond()) {
+            expirySecond.set(Instant.now().getEpochSecond() + 3);
+            orders.upsertRow(createRow(1, expirySecond.intValue()));
+          }
+          return sink.lookupRow(Row.of("id", 1)).isPresent();
+        });
+    Polling.waitUntil(
+        "the order has expired",
+        TIMEOUT,
+        () -> expirySecond.get() < Instant.now().getEpochSecond());
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NONE", "FORCE"})
+  void fullJoinFromLatestDeletesOlderRow(String materialization) {
     sink.upsertRow(FIRST_ROW);
     products.deleteRow(Row.of("id", 1));
     products.deleteRow(Row.of("id", 9));
@@ -269,39 +330,49 @@ class UnsafeOptionsIT {
                 "parallelism.default",
                 "1",
                 "table.exec.sink.upsert-materialize",
-                "NONE",
+                materialization,
                 "table.exec.sink.require-on-conflict",
                 "false"));
     flink.waitUntilRunning(job);
 
     orders.deleteRow(Row.of("id", 1));
 
-    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-metadata-check-fails-correct-jobs",
-      symptom = "depends on the metadata")
-  void lowerBoundOnYearOfTimestampDeletesRow() {
-    JobID job =
-        startJob(
-            "SELECT id, sku FROM timed_changes WHERE YEAR(changed_at) >= 2001 ON CONFLICT DO DEDUPLICATE");
+  void maximumOfOffsetByValueAcceptsUpdatesWithinTheGroup() {
+    JobID job = startJob("SELECT sku, CAST(MAX(change_offset) AS INT) FROM changes GROUP BY sku");
     waitForSinkRow(1);
 
+    orders.upsertRow(FIRST_ROW);
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 1)));
+    orders.upsertRow(createRow(1, 2));
+
+    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADAPTIVE", "MAP"})
+  void materializerOfAnyStrategyDeletesRowWithSelectedOffset(String strategy) {
+    JobID job =
+        submitStatement(
+            formatInsert(
+                "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.sku ON CONFLICT DO DEDUPLICATE"),
+            Map.of(
+                "parallelism.default",
+                "1",
+                "table.exec.sink.upsert-materialize-strategy.type",
+                strategy));
+    waitForSinkRow(1);
+
+    orders.upsertRow(FIRST_ROW);
     orders.deleteRow(Row.of("id", 1));
 
-    Polling.waitUntil(
-        "the job has ended or deleted id 1",
-        TIMEOUT,
-        () -> flink.hasEnded(job) || sink.lookupRow(Row.of("id", 1)).isEmpty());
-    flink.waitUntilRunning(job);
+    assertThat(drainJob(job)).containsOnly(createRow(9, 3));
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-savepoints-refused",
-      symptom = "Cannot map checkpoint/savepoint state")
   void sinkWithoutBufferingResumesSavepointWithDetailedOperatorNames() {
     String statement =
         formatInsert("/*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders");
@@ -326,9 +397,9 @@ class UnsafeOptionsIT {
   }
 
   /** Rows move in both directions, so either order of the branches has an overtaken retraction. */
-  @Test
-  @ExpectedFailure(bug = "flink-union-rows-still-deletes-moved-row", symptom = "the moved rows")
-  void olderRowsThatMoveBetweenStatementsWithEqualValuesStay() {
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void olderRowsThatMoveBetweenStatementsWithEqualValuesStay(String chainsOperators) {
     List<Integer> ids = IntStream.range(100, 140).boxed().toList();
     ids.forEach(id -> orders.upsertRow(createRow(id, 9 + id % 2 * 10)));
     JobID job =
@@ -337,18 +408,53 @@ class UnsafeOptionsIT {
                 .formatted(
                     formatInsert("SELECT id, sku - 10" + FROM_LATEST + " WHERE sku >= 10"),
                     formatInsert("SELECT id, sku" + FROM_LATEST + " WHERE sku < 10")),
-            Map.of("parallelism.default", "1"));
+            Map.of(
+                "parallelism.default", "1", "pipeline.operator-chaining.enabled", chainsOperators));
 
     ids.forEach(id -> orders.upsertRow(createRow(id, 19 - id % 2 * 10)));
+    orders.deleteRow(Row.of("id", ids.get(0)));
 
-    assertThat(drainJob(job))
-        .as("the moved rows")
-        .containsAll(ids.stream().map(id -> createRow(id, 9)).toList());
+    Set<Row> expected = new HashSet<>(Set.of(LAST_ROW));
+    ids.stream().skip(1).forEach(id -> expected.add(createRow(id, 9)));
+    assertThat(drainJob(job)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 0})
+  void statementSetThatResumesInOtherOrderOrWithOtherFiltersDeletesRow(int bound) {
+    String statement = "EXECUTE STATEMENT SET BEGIN %s; %s; END";
+    String below = formatInsert("SELECT id, sku FROM orders WHERE sku < ");
+    String above = formatInsert("SELECT id, sku FROM orders WHERE sku >= ");
+    JobID job = submitStatement(statement.formatted(below + 5, above + 5), Map.of());
+    waitForSinkRow(1);
+    job =
+        submitStatement(
+            statement.formatted(above + bound, below + bound),
+            Map.of("execution.state-recovery.path", flink.stopWithSavepoint(job, false)));
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
   }
 
   @Test
-  @ExpectedFailure(bug = "flink-batch-lookup-fails", symptom = "YieldingOperatorFactory")
-  void batchLookupJoinRunsBetweenBroadcastJoins() {
+  void sinkWithoutBufferingResumesBesideOtherSinkOfItsTable() {
+    String statement =
+        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+            .formatted(
+                formatInsert(
+                    "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders"),
+                formatInsert("SELECT -id, sku FROM products ON CONFLICT DO DEDUPLICATE"));
+    String savepoint = flink.stopWithSavepoint(submitStatement(statement, Map.of()), false);
+
+    JobID job = submitStatement(statement, Map.of("execution.state-recovery.path", savepoint));
+
+    assertThat(drainJob(job)).contains(FIRST_ROW, LAST_ROW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unset", "table.optimizer.multiple-input-enabled"})
+  void batchLookupJoinRunsBetweenBroadcastJoins(String multipleInputOption) {
     String query =
         """
         SELECT /*+ BROADCAST(e) */ x.id, x.total + l.sku + e.sku FROM (
@@ -360,7 +466,13 @@ class UnsafeOptionsIT {
     flink.waitUntilFinished(
         submitStatement(
             formatInsert(query),
-            Map.of("execution.runtime-mode", "batch", "restart-strategy.type", "none")));
+            Map.of(
+                "execution.runtime-mode",
+                "batch",
+                "restart-strategy.type",
+                "none",
+                multipleInputOption,
+                "true")));
 
     assertThat(cluster.scanRows(sink.getInfo().name())).containsOnly(createRow(1, 4));
   }
@@ -398,7 +510,12 @@ class UnsafeOptionsIT {
   /** Returns the sink's rows once the job has processed all orders and stopped. */
   private Set<Row> drainJob(JobID job) {
     orders.upsertRow(LAST_ROW);
-    waitForSinkRow((Integer) LAST_ROW.getValue("id"));
+    Polling.waitUntil(
+        "the job has ended or written the last row",
+        TIMEOUT,
+        () ->
+            flink.hasEnded(job)
+                || sink.lookupRow(Row.of("id", LAST_ROW.getValue("id"))).isPresent());
     flink.stopWithSavepoint(job, true);
     return cluster.scanRows(sink.getInfo().name());
   }

@@ -15,13 +15,27 @@ import java.util.regex.Pattern;
  * @param attributes without the contents of their string literals
  */
 public record OperatorDescription(String kind, Map<String, String> attributes) {
+  /** Stands for a time format whose results have the order of the times. */
+  public static final String ORDERED_FORMAT_LITERAL = "'0'";
+
+  private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*'");
+  private static final Pattern ORDERED_TIME_FORMAT =
+      Pattern.compile("'yyyy(\\W?MM(\\W?dd(\\W?HH(\\W?mm(\\W?ss)?)?)?)?)?'");
   private static final Pattern OPERATOR =
       Pattern.compile("(?:\\[\\d+]:)?(\\w+)\\((.*)\\)", Pattern.DOTALL);
   private static final Pattern ATTRIBUTE = Pattern.compile("(\\w+)=\\[(.*)]", Pattern.DOTALL);
   private static final String ALIAS_SEPARATOR = " AS ";
 
   public static OperatorDescription parse(String text) {
-    Matcher operator = OPERATOR.matcher(text.replaceAll("'[^']*'", "''"));
+    Matcher operator =
+        OPERATOR.matcher(
+            STRING_LITERAL
+                .matcher(text)
+                .replaceAll(
+                    literal ->
+                        ORDERED_TIME_FORMAT.matcher(literal.group()).matches()
+                            ? ORDERED_FORMAT_LITERAL
+                            : "''"));
     if (!operator.matches()) {
       return new OperatorDescription("", Map.of());
     }
@@ -58,7 +72,7 @@ public record OperatorDescription(String kind, Map<String, String> attributes) {
         .toList();
   }
 
-  private static List<String> splitOutsideBrackets(String text, String separator) {
+  public static List<String> splitOutsideBrackets(String text, String separator) {
     List<String> parts = new ArrayList<>();
     int startIndex = 0;
     int depth = 0;

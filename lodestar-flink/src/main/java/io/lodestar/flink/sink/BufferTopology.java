@@ -3,6 +3,7 @@ package io.lodestar.flink.sink;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.flink.TableBinding;
+import io.lodestar.flink.source.Savepoints;
 import java.time.Duration;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -80,7 +81,8 @@ final class BufferTopology {
       int[] writtenFields,
       Buffering buffering,
       boolean tracksUnionRows,
-      boolean holdsFinalResult) {
+      boolean holdsFinalResult,
+      boolean replacesNoBuffering) {
     if (buffering == Buffering.NONE) {
       return input;
     }
@@ -91,19 +93,26 @@ final class BufferTopology {
     // An operator's generated id depends on whether its successor is chained to it. This one is
     // chained wherever a writer would be, so savepoints resume with and without the shuffle.
     DataStream<RowData> rows =
-        addOperator(input, "Input", new StreamMap<RowData, RowData>(row -> row), binding);
+        addOperator(input, "Input", new StreamMap<RowData, RowData>(row -> row), binding)
+            .name(replacesNoBuffering ? Savepoints.RETRACTING_INPUT_NAME : "Input");
     var keySelector = new PrimaryKeySelector(binding);
     var writtenProjection = new FieldProjection(binding.rowType(), writtenFields);
+    var keyProjection = new FieldProjection(binding.rowType(), keySelector.getKeyFields());
     UnionRows unionRows =
-        tracksUnionRows ? new UnionRows(writtenProjection, upstream.retractsUnseenRows()) : null;
+        tracksUnionRows
+            ? new UnionRows(
+                writtenProjection,
+                upstream.retractsUnseenRows(),
+                UnionBranches.installTagger(input.getTransformation()))
+            : null;
     rows =
         addOperator(
             rows.keyBy(keySelector, Types.STRING),
             "RetractionBuffer",
             holdsFinalResult
-                ? new FinalResultBuffer(writtenProjection, unionRows)
+                ? new FinalResultBuffer(writtenProjection, keyProjection, unionRows)
                 : new RetractionBuffer(
-                    new FieldProjection(binding.rowType(), keySelector.getKeyFields()),
+                    keyProjection,
                     upstream.hasCompleteProgressMarkers(),
                     isCheckpointed,
                     upstream.keepsUpdatesBetweenBarriers()
@@ -151,7 +160,7 @@ final class BufferTopology {
         : Buffering.RETRACTIONS;
   }
 
-  private static DataStream<RowData> addOperator(
+  private static SingleOutputStreamOperator<RowData> addOperator(
       DataStream<RowData> input,
       String name,
       OneInputStreamOperator<RowData, RowData> operator,

@@ -1,7 +1,9 @@
 package io.lodestar.flink.sink;
 
 import org.apache.flink.runtime.state.StateInitializationContext;
+import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 import org.apache.flink.table.data.RowData;
 
 /**
@@ -45,5 +47,11 @@ final class CheckpointBuffer extends KeyedBuffer {
   public void notifyCheckpointComplete(long checkpointId) throws Exception {
     super.notifyCheckpointComplete(checkpointId);
     releaseRows(checkpointId - 1);
+    // Tells the writer, which can be in another task, that it has all rows of the checkpoint.
+    output.emitWatermark(new Watermark(checkpointId));
   }
+
+  /** An idle output would drop the watermark above. */
+  @Override
+  public void processWatermarkStatus(WatermarkStatus status) {}
 }

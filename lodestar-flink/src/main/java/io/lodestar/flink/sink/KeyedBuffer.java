@@ -26,6 +26,9 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
     implements OneInputStreamOperator<RowData, RowData>,
         Triggerable<String, Long>,
         BoundedOneInput {
+  static final String TIMER_NAME = "timers-v1";
+  static final String ROW_STATE_NAME = "rows-v1";
+
   private static final long serialVersionUID = 1L;
 
   private final FieldProjection projection;
@@ -39,9 +42,10 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
 
   /** {@code statePrefix} separates buffers that can have the same operator id. */
   KeyedBuffer(FieldProjection projection, String statePrefix) {
-    timerName = statePrefix + "timers-v1";
+    timerName = statePrefix + TIMER_NAME;
     this.projection = projection;
-    rowDescriptor = new ValueStateDescriptor<>(statePrefix + "rows-v1", projection.getSerializer());
+    rowDescriptor =
+        new ValueStateDescriptor<>(statePrefix + ROW_STATE_NAME, projection.getSerializer());
   }
 
   @Override

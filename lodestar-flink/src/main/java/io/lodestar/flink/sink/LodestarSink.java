@@ -54,6 +54,7 @@ public final class LodestarSink
 
   private boolean hasCompleteRetractions;
   private boolean isKnownToRetract;
+  private boolean replacesNoBuffering;
 
   /** Writes every field of the binding. They must include the primary key. */
   public LodestarSink(TableBinding binding) {
@@ -127,12 +128,16 @@ public final class LodestarSink
    * other {@code with} methods reset this.
    *
    * @param isKnownToRetract false if the input may have only inserts
+   * @param replacesNoBuffering whether the table has the buffering {@code none}, which savepoints
+   *     then show
    */
   @Internal
-  public LodestarSink withCompleteRetractions(boolean isKnownToRetract) {
+  public LodestarSink withCompleteRetractions(
+      boolean isKnownToRetract, boolean replacesNoBuffering) {
     LodestarSink copy = withBuffering(buffering);
     copy.hasCompleteRetractions = true;
     copy.isKnownToRetract = isKnownToRetract;
+    copy.replacesNoBuffering = replacesNoBuffering;
     return copy;
   }
 
@@ -159,7 +164,8 @@ public final class LodestarSink
         hasCompleteRetractions
             && (isKnownToRetract || new UpstreamGraph(input).readsChangelog())
             && UpstreamGraph.endsWithUnion(input.getTransformation()),
-        !isInsertOnly && new UpstreamGraph(input).endsAfterTransientRows());
+        !isInsertOnly && new UpstreamGraph(input).endsAfterTransientRows(),
+        replacesNoBuffering);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
+import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.streaming.api.operators.InternalTimer;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
@@ -46,7 +47,7 @@ final class RetractionBuffer extends KeyedBuffer {
   /** The logical time of the key's held retraction. */
   private transient @Nullable ValueState<Long> arrivalMillis;
 
-  private transient @Nullable ValueState<List<RowData>> unionState;
+  private transient @Nullable ValueState<List<Tuple2<Long, RowData>>> unionState;
 
   RetractionBuffer(
       FieldProjection keyFields,
@@ -61,11 +62,14 @@ final class RetractionBuffer extends KeyedBuffer {
     lastBarrierMillis = isCheckpointed ? 0 : Long.MAX_VALUE;
   }
 
+  static ValueStateDescriptor<Long> createArrivalDescriptor() {
+    return new ValueStateDescriptor<>("arrival-v1", LongSerializer.INSTANCE);
+  }
+
   @Override
   public void open() throws Exception {
     super.open();
-    arrivalMillis =
-        getPartitionedState(new ValueStateDescriptor<>("arrival-v1", LongSerializer.INSTANCE));
+    arrivalMillis = getPartitionedState(createArrivalDescriptor());
     unionState = unionRows == null ? null : getPartitionedState(unionRows.createDescriptor());
     clock = ProgressMarkers.createClock();
     openMillis = getNowMillis();
@@ -81,7 +85,7 @@ final class RetractionBuffer extends KeyedBuffer {
       arrival.clear();
     }
     if (unionRows != null) {
-      record = record.copy(unionRows.applyChange(requireNonNull(unionState), record.getValue()));
+      record = record.copy(unionRows.applyChange(requireNonNull(unionState), record));
     }
     RowKind kind = record.getValue().getRowKind();
     if (kind == RowKind.INSERT || kind == RowKind.UPDATE_AFTER) {

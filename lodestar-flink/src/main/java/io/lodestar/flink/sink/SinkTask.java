@@ -52,6 +52,10 @@ final class SinkTask {
     TaskEnvironments.getEnvironment(runtime).failExternally(cause);
   }
 
+  boolean isStoppingAt(long checkpointId) {
+    return TaskEnvironments.isStoppingAt(runtime, checkpointId);
+  }
+
   TaskInfo getInfo() {
     return runtime.getTaskInfo();
   }

@@ -1,7 +1,5 @@
 package io.lodestar.flink.sink;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TaskEnvironments;
 import io.lodestar.flink.plan.OperatorDescription;
@@ -14,9 +12,11 @@ import java.util.stream.IntStream;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.generated.GeneratedRecordEqualiser;
 import org.apache.flink.table.runtime.generated.RecordEqualiser;
 import org.apache.flink.table.runtime.operators.sink.SinkUpsertMaterializer;
+import org.apache.flink.table.runtime.sequencedmultisetstate.SequencedMultiSetStateContext;
 
 /**
  * Compares the columns in which a retraction equals its row. Without an upsert key, Flink's
@@ -57,20 +57,34 @@ final class StableColumnEqualiser extends GeneratedRecordEqualiser {
     if (unstableFields.isEmpty()) {
       return;
     }
-    checkArgument(
-        materializer instanceof SinkUpsertMaterializer,
-        "the sink of table '%s' would lose deletes, because the query selects a time, a random number or an offset;"
-            + " set 'table.exec.sink.upsert-materialize-strategy.type' = 'LEGACY'",
-        binding.tableName());
+
     int[] stableFields =
         IntStream.range(0, binding.rowType().getFieldCount())
             .filter(field -> !unstableFields.contains(field))
             .toArray();
-    TaskEnvironments.writeField(
-        SinkUpsertMaterializer.class,
-        SinkMaterializers.EQUALISER_FIELD,
-        materializer,
-        new StableColumnEqualiser(new FieldProjection(binding.rowType(), stableFields)));
+    var projection = new FieldProjection(binding.rowType(), stableFields);
+    if (materializer instanceof SinkUpsertMaterializer) {
+      TaskEnvironments.writeField(
+          SinkUpsertMaterializer.class,
+          SinkMaterializers.EQUALISER_FIELD,
+          materializer,
+          new StableColumnEqualiser(projection));
+    } else {
+      TaskEnvironments.writeField(
+          SequencedMultiSetStateContext.class,
+          "keyExtractor",
+          SinkMaterializers.getStateContext(materializer),
+          new StableKeyExtractor(projection));
+    }
+  }
+
+  /** Sets the unstable fields to null, which keeps the type of the keys in restored state. */
+  private record StableKeyExtractor(FieldProjection stableFields)
+      implements SequencedMultiSetStateContext.KeyExtractor {
+    @Override
+    public RowData apply(RowData row) {
+      return stableFields.expandRow(stableFields.projectRow(row));
+    }
   }
 
   /** An aggregate or Top-N retracts the values that it has stored, so its columns are stable. */

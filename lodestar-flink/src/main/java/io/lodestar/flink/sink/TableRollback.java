@@ -123,6 +123,7 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
     try {
       for (int bucket = 0; bucket < results.size(); bucket++) {
         if (results.get(bucket).status() == WriteStatus.APPLIED) {
+          CompletedStop.invalidateEvidence(task);
           revertBucket(bucket, results.get(bucket).offset(), end.selectBuckets(List.of(bucket)));
         }
       }

@@ -16,10 +16,12 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.common.operators.ProcessingTimeService;
 import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.types.RowKind;
+import org.slf4j.LoggerFactory;
 
 /** One subtask of {@link LodestarSink}. The client's bounded buffer gives it backpressure. */
 final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
@@ -50,6 +52,13 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
    */
   private final Map<ByteBuffer, Long> retractions = new LinkedHashMap<>();
 
+  /** The rows of this checkpoint and of earlier ones are in the table already. */
+  private final long writtenCheckpointId;
+
+  /** The last checkpoint whose rows {@link CheckpointBuffer} has released. */
+  private long releasedCheckpointId = NO_CHECKPOINT;
+
+  private boolean hasInputEnded;
   private boolean submitScheduled;
 
   TableWriter(
@@ -59,7 +68,10 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
       DeleteMode deleteMode,
       boolean followsCheckpointBuffer,
       SinkTask task,
-      ProcessingTimeService timers) {
+      ProcessingTimeService timers)
+      throws IOException {
+    writtenCheckpointId =
+        followsCheckpointBuffer ? CompletedStop.findWrittenCheckpointId(task) : NO_CHECKPOINT;
     this.connection = connection;
     this.writes = writes;
     this.followsCheckpointBuffer = followsCheckpointBuffer;
@@ -87,6 +99,9 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
         followsCheckpointBuffer
             ? CheckpointBuffer.getFirstCheckpointId(context.timestamp())
             : NO_CHECKPOINT;
+    if (followsCheckpointBuffer && checkpointId <= writtenCheckpointId) {
+      return;
+    }
     builder.clear();
     codec.encodeFields(row, keyFields, builder);
     if (row.getRowKind() == RowKind.UPDATE_BEFORE) {
@@ -104,6 +119,13 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
       }
     }
     scheduleSubmit();
+  }
+
+  @Override
+  public void writeWatermark(Watermark watermark) {
+    if (followsCheckpointBuffer) {
+      releasedCheckpointId = watermark.getTimestamp();
+    }
   }
 
   /** Uses a timer, because a job may be idle, and may have no checkpoints. */
@@ -172,6 +194,7 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
     deleteRetractedRows(Long.MAX_VALUE);
     writes.flush();
     if (endOfInput) {
+      hasInputEnded = true;
       writes.getOffsets().verifyNoLoss();
       writes.releaseToken();
     }
@@ -196,11 +219,31 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
     try {
       try (connection) {
         writes.submit();
+        if (!hasInputEnded && task.isStoppingAt(releasedCheckpointId)) {
+          writes.flush();
+          recordStop();
+        }
       }
       // Closing the connection has waited for the results.
       writes.checkAllAcknowledged();
     } catch (IOException | RuntimeException e) {
       task.failIfRunning(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      task.failIfRunning(e);
+    }
+  }
+
+  /** The stop has written everything, so it succeeds without the record too. */
+  private void recordStop() {
+    try {
+      CompletedStop.recordStop(connection.table(), task, writes.getToken(), releasedCheckpointId);
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(TableWriter.class)
+          .warn(
+              "Cannot record the stop; a job that resumes savepoint {} writes its last rows again",
+              releasedCheckpointId,
+              e);
     }
   }
 }

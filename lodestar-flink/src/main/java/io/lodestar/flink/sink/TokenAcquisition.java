@@ -13,6 +13,7 @@ import java.util.Map;
 /** Makes a starting subtask's token current in every bucket, which fences its predecessors. */
 final class TokenAcquisition {
   private static final String WRITER_ID = "writerId";
+  private static final String GENERATION = "generation";
   private static final String ACQUIRED = "acquired";
 
   private TokenAcquisition() {}
@@ -24,7 +25,9 @@ final class TokenAcquisition {
    */
   static WriterToken acquireToken(Table table, SinkTask task, List<WriterProgress> restored)
       throws IOException, InterruptedException {
-    WriterToken token = task.createToken(findWriterId(task, restored));
+    Map<String, Long> identity = findIdentity(task, restored);
+    WriterToken token =
+        task.createToken(identity.getOrDefault(WRITER_ID, task.getInitialWriterId()));
     // A bucket refuses a replaced job too, but not after it has evicted the writer.
     boolean hasAcquiredBefore =
         task.getJobMaxima().publishValues(Map.of()).containsKey(ACQUIRED)
@@ -50,6 +53,9 @@ final class TokenAcquisition {
         }
         generations[bucket] = current;
       }
+      if (identity.containsKey(GENERATION)) {
+        CompletedStop.observeGenerations(task, identity.get(GENERATION), generations);
+      }
       if (Arrays.stream(generations).allMatch(current -> current == token.generation())) {
         task.getJobMaxima().publishValues(Map.of(ACQUIRED, 1L));
         return token;
@@ -64,21 +70,26 @@ final class TokenAcquisition {
         null);
   }
 
-  /** A job inherits the id of the job whose state it resumes. An added subtask has no state. */
-  private static long findWriterId(SinkTask task, List<WriterProgress> restored)
+  /**
+   * Returns the writer id and generation of the restored state, if it has them. An added subtask
+   * has no state, and learns them from the others.
+   */
+  private static Map<String, Long> findIdentity(SinkTask task, List<WriterProgress> restored)
       throws IOException, InterruptedException {
     SharedMaxima shared = task.getSharedMaxima("identity");
     if (!restored.isEmpty() || task.getRestoredCheckpointId().isEmpty()) {
-      long id = restored.isEmpty() ? task.getInitialWriterId() : restored.get(0).writerId();
-      shared.publishValues(Map.of(WRITER_ID, id));
-      return id;
+      Map<String, Long> identity =
+          restored.isEmpty()
+              ? Map.of(WRITER_ID, task.getInitialWriterId())
+              : Map.of(
+                  WRITER_ID, restored.get(0).writerId(), GENERATION, restored.get(0).generation());
+      shared.publishValues(identity);
+      return identity;
     }
     shared.publishValues(Map.of("subtask" + task.getInfo().getIndexOfThisSubtask(), 0L));
-    return shared
-        .waitUntil(
-            values ->
-                values.containsKey(WRITER_ID)
-                    || values.size() == task.getInfo().getNumberOfParallelSubtasks())
-        .getOrDefault(WRITER_ID, task.getInitialWriterId());
+    return shared.waitUntil(
+        values ->
+            values.containsKey(WRITER_ID)
+                || values.size() == task.getInfo().getNumberOfParallelSubtasks());
   }
 }

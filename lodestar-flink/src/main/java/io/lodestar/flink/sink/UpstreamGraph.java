@@ -29,6 +29,8 @@ final class UpstreamGraph {
   private static final Set<String> SYNCHRONOUS_OPERATORS =
       Set.of(
           AssignerPlaceholder.class.getSimpleName(),
+          "BranchTagger",
+          "TimestampForwarder",
           "CodeGenOperatorFactory",
           "ConstraintEnforcer",
           "StreamRecordTimestampInserter",
@@ -47,6 +49,8 @@ final class UpstreamGraph {
   private static final Set<String> FORWARDING_OPERATORS =
       Set.of(
           "ConstraintEnforcer",
+          "BranchTagger",
+          "TimestampForwarder",
           "PartitionTransformation",
           "StreamRecordTimestampInserter",
           "UnionTransformation");
@@ -59,7 +63,7 @@ final class UpstreamGraph {
   /** Likewise by the planner's description, for SQL operators whose class is a generic one. */
   private static final Pattern BARRIER_ORDERED_DESCRIPTION =
       Pattern.compile(
-          "^(\\[\\d+]:)?(Join|LookupJoin|(Local|Global|Incremental)?GroupAggregate|ChangelogNormalize|MiniBatchAssigner|Rank)\\(");
+          "^(\\[\\d+]:)?(Join|LookupJoin|(Local|Global|Incremental)?GroupAggregate|ChangelogNormalize|MiniBatchAssigner|Rank|(Sort)?Limit)\\(");
 
   private static final Pattern RETRACTING_DESCRIPTION =
       Pattern.compile(

@@ -60,14 +60,16 @@ final class BucketSourceReader
       boolean isUnseen = element.previousOffset() < state.split.startOffset();
       if (element.before() != null) {
         if (rules.join().admitRetraction(RowKind.UPDATE_BEFORE, isUnseen)) {
-          emitRow(element.before(), element.timestampMillis(), output);
+          rules.join().checkUpdate(element.before(), row);
+          emitRetraction(element.before(), isUnseen, element.timestampMillis(), output);
         } else {
           row.setRowKind(RowKind.INSERT);
         }
       }
-      if (row.getRowKind() != RowKind.DELETE
-          || rules.join().admitRetraction(RowKind.DELETE, isUnseen)) {
+      if (row.getRowKind() != RowKind.DELETE) {
         emitRow(row, element.timestampMillis(), output);
+      } else if (rules.join().admitRetraction(RowKind.DELETE, isUnseen)) {
+        emitRetraction(row, isUnseen, element.timestampMillis(), output);
       }
       state.epoch = element.epoch();
       state.position = element.offset() + 1;
@@ -75,6 +77,17 @@ final class BucketSourceReader
 
     void endRound() {
       requireNonNull(watermarks).endRound(requireNonNull(mainOutput));
+    }
+
+    private void emitRetraction(
+        RowData row, boolean isUnseen, long changeMillis, SourceOutput<RowData> output) {
+      if (isUnseen && rules.join().insertsUnseen()) {
+        RowKind kind = row.getRowKind();
+        row.setRowKind(RowKind.INSERT);
+        emitRow(row, changeMillis, output);
+        row.setRowKind(kind);
+      }
+      emitRow(row, changeMillis, output);
     }
 
     private void emitRow(RowData row, long changeMillis, SourceOutput<RowData> output) {

@@ -277,9 +277,7 @@ public final class LodestarSource
     // A job can resume with another startup mode than the one that planned its splits.
     return Optional.of(
         JobOperator.findSource(context)
-            .map(
-                source ->
-                    RetractionRules.analyzeJob(source, binding.table(), this::differsInRetraction))
+            .map(source -> RetractionRules.analyzeJob(source, binding, this::differsInRetraction))
             .orElse(RetractionRules.NONE));
   }
 

@@ -5,84 +5,111 @@ import com.google.common.collect.ImmutableMap;
 import io.lodestar.flink.plan.JobOperator;
 import io.lodestar.flink.plan.OperatorDescription;
 import io.lodestar.flink.plan.TrackedColumns;
+import io.lodestar.flink.source.Monotonicity.Direction;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the operators that need a retraction to have the offset and timestamp of its row. */
 final class MetadataConsumers {
   static final Set<String> RANKING_KINDS = Set.of("Rank", "SortLimit", "Limit");
 
-  /** Matches the types to which a cast keeps the order of offsets and timestamps. */
-  private static final String ORDERED_TYPE =
-      "(?:BIGINT|DECIMAL|DOUBLE|DATE|TIMESTAMP\\w*)(?:\\([\\d, ]+\\))?(?: \\*ROWTIME\\*)?";
-
   private final List<String> primaryKey;
   private final Map<RowKind, String> consumers = new EnumMap<>(RowKind.class);
+  private final Map<Integer, String> groupingFields = new HashMap<>();
 
-  private MetadataConsumers(List<String> primaryKey) {
+  /**
+   * What is known about an operator's output.
+   *
+   * @param followsLowerBound whether a retraction can belong to a row that a filter has dropped
+   * @param lineage null unless only projections and filters precede
+   */
+  private record Flow(
+      Monotonicity columns, boolean followsLowerBound, @Nullable FieldLineage lineage) {}
+
+  MetadataConsumers(JobOperator source, List<String> primaryKey, IntPredicate differsInRetraction) {
     this.primaryKey = primaryKey;
+    List<String> names = source.getDescription().getColumnNames();
+    TrackedColumns metadata = TrackedColumns.of(names, differsInRetraction);
+    visitOutputs(
+        source,
+        new Flow(new Monotonicity(metadata, metadata), false, FieldLineage.forSource(metadata)));
   }
 
   /** Returns the name of such an operator for each kind of retraction that has one. */
-  static ImmutableMap<RowKind, String> findConsumers(
-      JobOperator source, List<String> primaryKey, IntPredicate differsInRetraction) {
-    List<String> names = source.getDescription().getColumnNames();
-
-    var search = new MetadataConsumers(primaryKey);
-    search.visitOutputs(source, TrackedColumns.of(names, differsInRetraction), false);
-    return ImmutableMap.copyOf(search.consumers);
+  ImmutableMap<RowKind, String> getConsumers() {
+    return ImmutableMap.copyOf(consumers);
   }
 
-  /** After a lower bound on the metadata, a retraction can belong to a row that it has dropped. */
-  private void visitOutputs(
-      JobOperator producer, TrackedColumns columns, boolean followsLowerBound) {
-    if (followsLowerBound || !columns.indexes().isEmpty()) {
-      producer.getOutputs().forEach(output -> visitConsumer(output, columns, followsLowerBound));
+  /** Returns, by the source's field, an operator that needs them only if an update changes it. */
+  ImmutableMap<Integer, String> getGroupingFields() {
+    return ImmutableMap.copyOf(groupingFields);
+  }
+
+  private void visitOutputs(JobOperator producer, Flow flow) {
+    if (flow.followsLowerBound || !flow.columns.differing().indexes().isEmpty()) {
+      producer.getOutputs().forEach(output -> visitConsumer(output, flow));
     }
   }
 
-  private void visitConsumer(
-      JobOperator.Output edge, TrackedColumns input, boolean followsLowerBound) {
+  private void visitConsumer(JobOperator.Output edge, Flow flow) {
     JobOperator operator = edge.consumer();
     OperatorDescription description = operator.getDescription();
     String kind = description.kind();
-    String filter = description.getAttribute("where");
+    List<String> names = description.getColumnNames();
     List<String> expressions = description.getExpressions();
-    TrackedColumns output = input;
-    boolean losesRetractions = followsLowerBound && RetractionRules.countsRows(edge);
+    Monotonicity input = flow.columns;
+    Monotonicity output = input;
+    FieldLineage lineage = flow.lineage;
+    Direction filter = Direction.CONSTANT;
+    boolean losesRetractions = flow.followsLowerBound && RetractionRules.countsRows(edge);
     if (kind.endsWith("Calc")) {
       output =
-          TrackedColumns.of(
-              description.getColumnNames(), index -> input.isReferencedBy(expressions.get(index)));
-      losesRetractions |= input.isReferencedBy(removeLowerBounds(filter, input));
-      followsLowerBound |= input.isReferencedBy(filter);
+          new Monotonicity(
+              TrackedColumns.of(
+                  names, index -> input.differing().isReferencedBy(expressions.get(index))),
+              TrackedColumns.of(
+                  names,
+                  index -> input.findDirection(expressions.get(index)) == Direction.INCREASING));
+      filter = input.findDirection(description.getAttribute("where"));
+      lineage = lineage == null ? null : lineage.applyCalc(description);
     } else if (kind.endsWith("Join")) {
-      output = input.mapToJoinOutput(description.getColumnNames(), edge.isRightInput());
-      losesRetractions |= isJoinAffected(edge, output);
+      output =
+          new Monotonicity(
+              input.differing().mapToJoinOutput(names, edge.isRightInput()),
+              input.increasing().mapToJoinOutput(names, edge.isRightInput()));
+      filter = findJoinDirection(edge, output);
+      lineage = null;
     } else if (kind.endsWith("Aggregate")) {
-      visitAggregate(operator, input, losesRetractions);
+      visitAggregate(operator, flow, losesRetractions);
       return;
-    } else if (RANKING_KINDS.contains(kind)) {
-      // It compares whole rows.
-      losesRetractions |= description.getAttribute("strategy").startsWith("Retract");
     } else {
-      losesRetractions |= !input.indexes().isEmpty() && operator.isMaterializerOfAllColumns();
+      // A retracting Top-N compares whole rows.
+      losesRetractions |=
+          RANKING_KINDS.contains(kind)
+              ? description.getAttribute("strategy").startsWith("Retract")
+              : !input.differing().indexes().isEmpty() && operator.isMaterializerOfAllColumns();
+      lineage =
+          kind.endsWith("Assigner") || operator.getName().equals("Watermarks") ? lineage : null;
     }
-    if (losesRetractions) {
+    if (losesRetractions || filter == Direction.DECREASING || filter == Direction.UNKNOWN) {
       consumers.putIfAbsent(RowKind.UPDATE_BEFORE, operator.getName());
       consumers.putIfAbsent(RowKind.DELETE, operator.getName());
     } else {
-      visitOutputs(operator, output, followsLowerBound);
+      visitOutputs(
+          operator,
+          new Flow(output, flow.followsLowerBound || filter == Direction.INCREASING, lineage));
     }
   }
 
-  /** An update raises a maximum correctly if it cannot move its row to another group. */
-  private void visitAggregate(
-      JobOperator operator, TrackedColumns input, boolean losesRetractions) {
+  /** An update raises a maximum correctly if it does not move its row out of its group. */
+  private void visitAggregate(JobOperator operator, Flow flow, boolean losesRetractions) {
+    TrackedColumns input = flow.columns.differing();
     OperatorDescription description = operator.getDescription();
     String text =
         String.join(" ", description.attributes().values())
@@ -91,42 +118,43 @@ final class MetadataConsumers {
       return;
     }
     consumers.putIfAbsent(RowKind.DELETE, operator.getName());
-    if (losesRetractions
-        || input.isReferencedBy(
-            text.replaceAll("\\bMAX(_RETRACT)?\\(" + input.toRegex() + "\\)", ""))
-        || !primaryKey.containsAll(
-            Splitter.on(", ")
-                .omitEmptyStrings()
-                .splitToList(description.getAttribute("groupBy")))) {
+    String groupBy = description.getAttribute("groupBy");
+    boolean hasOnlyMaxima =
+        !losesRetractions
+            && !input.isReferencedBy(
+                text.replaceAll(
+                    "\\bMAX(_RETRACT)?\\(" + flow.columns.increasing().toRegex() + "\\)", ""));
+    if (hasOnlyMaxima
+        && primaryKey.containsAll(Splitter.on(", ").omitEmptyStrings().splitToList(groupBy))) {
+      return;
+    }
+    if (hasOnlyMaxima && flow.lineage != null) {
+      flow.lineage
+          .findGroupingFields(groupBy)
+          .forEach(field -> groupingFields.putIfAbsent(field, operator.getName()));
+    } else {
       consumers.putIfAbsent(RowKind.UPDATE_BEFORE, operator.getName());
     }
   }
 
   /**
    * A join compares whole rows if its input has no unique key. A temporal join needs the time of
-   * the update or delete.
+   * the update or delete. The condition of an inner join acts as a filter.
    */
-  private static boolean isJoinAffected(JobOperator.Output edge, TrackedColumns output) {
+  private static Direction findJoinDirection(JobOperator.Output edge, Monotonicity output) {
     OperatorDescription join = edge.consumer().getDescription();
-    String conditions =
-        String.join(
-            " ",
-            join.getAttribute(join.kind().equals("Join") ? "where" : "joinCondition"),
-            join.getAttribute("lookup").replaceAll("[\\w$]+=", ""));
-    return output.isReferencedBy(conditions)
-        || (!output.indexes().isEmpty()
+    TrackedColumns differing = output.differing();
+    if (differing.isReferencedBy(join.getAttribute("lookup").replaceAll("[\\w$]+=", ""))
+        || (!differing.indexes().isEmpty()
             && join.getAttribute(edge.isRightInput() ? "rightInputSpec" : "leftInputSpec")
-                .equals("NoUniqueKey"));
-  }
-
-  /** A retraction has a greater offset and timestamp than its row, so it passes if the row did. */
-  private static String removeLowerBounds(String filter, TrackedColumns input) {
-    String column = input.toRegex();
-    String withoutCasts =
-        filter.replaceAll(
-            "\\b(?:CAST|Reinterpret)\\((" + column + ")(?: AS " + ORDERED_TYPE + ")?\\)", "$1");
-    return withoutCasts.equals(filter)
-        ? filter.replaceAll("\\(" + column + " >=? | <=? " + column + "\\)", " ")
-        : removeLowerBounds(withoutCasts, input);
+                .equals("NoUniqueKey"))) {
+      return Direction.UNKNOWN;
+    }
+    Direction condition =
+        output.findDirection(
+            join.getAttribute(join.kind().equals("Join") ? "where" : "joinCondition"));
+    return condition == Direction.CONSTANT || join.getAttribute("joinType").equals("InnerJoin")
+        ? condition
+        : Direction.UNKNOWN;
   }
 }

@@ -1,15 +1,22 @@
 package io.lodestar.flink.source;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import io.lodestar.flink.InvalidJobStateException;
-import io.lodestar.flink.PlannedTable;
+import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.plan.JobOperator;
 import io.lodestar.flink.plan.OperatorDescription;
+import java.io.Serializable;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.apache.flink.api.connector.source.SourceEvent;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The retractions that would make the job's result wrong. The enumerator sends this to each reader.
@@ -18,27 +25,57 @@ import org.apache.flink.types.RowKind;
  * @param omitsUnseen whether an operator counts rows, and so must get no retraction of an unseen
  *     one
  * @param needsUnseen whether a sink gets those retractions, which delete what an earlier job wrote
+ * @param insertsUnseen whether a full join is among the receivers of those retractions. It counts
+ *     the rows of both inputs, so an insert of the unseen row precedes its retraction.
  * @param metadataConsumers by the kind of retraction, an operator that its metadata would mislead
+ * @param groupingFields the fields that an update must not change
+ * @param randomFilter the name of an operator that drops retractions at random
  */
 record RetractionRules(
     String tableName,
     boolean omitsUnseen,
     boolean needsUnseen,
-    ImmutableMap<RowKind, String> metadataConsumers)
+    boolean insertsUnseen,
+    ImmutableMap<RowKind, String> metadataConsumers,
+    ImmutableList<GroupingField> groupingFields,
+    @Nullable String randomFilter)
     implements SourceEvent {
-  static final RetractionRules NONE = new RetractionRules("", false, false, ImmutableMap.of());
+  static final RetractionRules NONE =
+      new RetractionRules("", false, false, false, ImmutableMap.of(), ImmutableList.of(), null);
+
+  /** A field that can move a row out of a group whose maximum of the metadata a consumer keeps. */
+  record GroupingField(int index, LogicalType type, String consumer) implements Serializable {
+    boolean isChanged(RowData before, RowData after) {
+      RowData.FieldGetter getter = RowData.createFieldGetter(type, index);
+      return !Objects.deepEquals(getter.getFieldOrNull(before), getter.getFieldOrNull(after));
+    }
+  }
 
   static RetractionRules analyzeJob(
-      JobOperator source, PlannedTable table, IntPredicate differsInRetraction) {
+      JobOperator source, TableBinding binding, IntPredicate differsInRetraction) {
     Set<JobOperator> receivers = new HashSet<>();
     addReceiversOfUnseen(source, receivers);
+    List<JobOperator.Output> edges =
+        receivers.stream().flatMap(operator -> operator.getOutputs().stream()).toList();
+    var consumers =
+        new MetadataConsumers(source, binding.table().primaryKey(), differsInRetraction);
     return new RetractionRules(
-        table.name(),
-        receivers.stream()
-            .flatMap(operator -> operator.getOutputs().stream())
-            .anyMatch(RetractionRules::countsRows),
+        binding.tableName(),
+        edges.stream().anyMatch(RetractionRules::rejectsUnseen),
         receivers.stream().anyMatch(operator -> operator.getOutputs().isEmpty()),
-        MetadataConsumers.findConsumers(source, table.primaryKey(), differsInRetraction));
+        edges.stream().anyMatch(RetractionRules::isFullJoin),
+        consumers.getConsumers(),
+        consumers.getGroupingFields().entrySet().stream()
+            // The bucket is metadata that no update changes.
+            .filter(field -> field.getKey() < binding.rowType().getFieldCount())
+            .map(
+                field ->
+                    new GroupingField(
+                        field.getKey(),
+                        binding.rowType().getTypeAt(field.getKey()),
+                        field.getValue()))
+            .collect(ImmutableList.toImmutableList()),
+        RandomFilters.findFilter(source).orElse(null));
   }
 
   /** Returns whether to emit a retraction. Throws if neither choice gives the right result. */
@@ -54,19 +91,48 @@ record RetractionRules(
       return false;
     }
     if (metadataConsumers.containsKey(kind)) {
+      throw createMetadataFailure(metadataConsumers.get(kind));
+    }
+    if (randomFilter != null) {
       throw new InvalidJobStateException(
-          ("a row of table '%s' was updated or deleted, and operator %s cannot retract it, because it depends on the metadata"
-                  + " 'offset' or 'timestamp', in which a retraction differs from its row; use a column of the table instead")
-              .formatted(tableName, metadataConsumers.get(kind)),
+          ("a row of table '%s' was updated or deleted, and operator %s cannot retract it, because its filter depends on a"
+                  + " random number; filter by a hash of the key instead, such as MOD(HASH_CODE(CAST(id AS STRING)), 10) = 0")
+              .formatted(tableName, randomFilter),
           null);
     }
     return true;
   }
 
+  void checkUpdate(RowData before, RowData after) {
+    for (GroupingField field : groupingFields) {
+      if (field.isChanged(before, after)) {
+        throw createMetadataFailure(field.consumer());
+      }
+    }
+  }
+
+  private InvalidJobStateException createMetadataFailure(String consumer) {
+    return new InvalidJobStateException(
+        ("a row of table '%s' was updated or deleted, and operator %s cannot retract it, because it depends on the metadata"
+                + " 'offset' or 'timestamp', in which a retraction differs from its row; use a column of the table instead")
+            .formatted(tableName, consumer),
+        null);
+  }
+
+  private static boolean rejectsUnseen(JobOperator.Output output) {
+    return countsRows(output) && !isFullJoin(output);
+  }
+
+  private static boolean isFullJoin(JobOperator.Output output) {
+    OperatorDescription consumer = output.consumer().getDescription();
+    return consumer.kind().equals("Join")
+        && consumer.getAttribute("joinType").equals("FullOuterJoin");
+  }
+
   private static void addReceiversOfUnseen(JobOperator operator, Set<JobOperator> receivers) {
     if (receivers.add(operator)) {
       operator.getOutputs().stream()
-          .filter(output -> !countsRows(output))
+          .filter(output -> !rejectsUnseen(output))
           .forEach(output -> addReceiversOfUnseen(output.consumer(), receivers));
     }
   }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
 import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
@@ -13,6 +14,11 @@ import org.apache.flink.runtime.state.memory.ByteStreamStateHandle;
 
 /** Reads the sources' state in a savepoint or retained checkpoint, before a job is planned. */
 public final class Savepoints {
+
+  /**
+   * Names the first operator of a sink whose buffering {@code none} acts as {@code retractions}.
+   */
+  public static final String RETRACTING_INPUT_NAME = "RetractingInput";
 
   private Savepoints() {}
 
@@ -40,9 +46,13 @@ public final class Savepoints {
    */
   public static boolean hasSingleFinishedSource(
       Collection<OperatorState> operators, String tableName) {
+    Pattern sourceName =
+        Pattern.compile(
+            "Source: (%1$s\\[|TableSourceScan\\(table=\\[\\[[^,]*, [^,]*, %1$s[,\\]])"
+                .formatted(Pattern.quote(tableName)));
     List<OperatorState> sources =
         operators.stream()
-            .filter(operator -> getName(operator).startsWith("Source: " + tableName + "["))
+            .filter(operator -> sourceName.matcher(getName(operator)).lookingAt())
             .toList();
     return sources.size() == 1 && sources.get(0).isFullyFinished();
   }
@@ -67,10 +77,25 @@ public final class Savepoints {
         && (predatesPruning || operators.stream().noneMatch(OperatorState::isFullyFinished));
   }
 
+  /**
+   * Returns whether the table's sink with the buffering {@code none} had a buffer. It may have had
+   * another level then, and the job can have other sinks of the table.
+   */
   public static boolean hasRetractionBuffer(Collection<OperatorState> operators, String sinkName) {
-    return operators.stream()
-        .map(Savepoints::getName)
-        .anyMatch(name -> name.startsWith(sinkName + "[") && name.endsWith(": RetractionBuffer"));
+    long bufferCount = countSinkOperators(operators, sinkName, "RetractionBuffer");
+    return countSinkOperators(operators, sinkName, RETRACTING_INPUT_NAME) > 0
+        || (bufferCount > 0 && bufferCount >= countSinkOperators(operators, sinkName, "Writer"));
+  }
+
+  /** The name has a second form without {@code table.exec.simplify-operator-name-enabled}. */
+  private static long countSinkOperators(
+      Collection<OperatorState> operators, String sinkName, String operatorName) {
+    Pattern name =
+        Pattern.compile(
+            "(%1$s\\[|Sink\\(table=\\[[^\\]]*\\.%1$s]).*: %2$s"
+                .formatted(Pattern.quote(sinkName), operatorName),
+            Pattern.DOTALL);
+    return operators.stream().map(Savepoints::getName).filter(name.asMatchPredicate()).count();
   }
 
   private static String getName(OperatorState operator) {

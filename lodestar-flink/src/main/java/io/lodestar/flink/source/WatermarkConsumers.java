@@ -8,8 +8,9 @@ import java.util.regex.Pattern;
 final class WatermarkConsumers {
   private static final Pattern INDEPENDENT_NAME =
       Pattern.compile(
-          "(Source|Sink): .*|.*: (Writer|Committer|Input|RetractionBuffer|CheckpointBuffer)"
-              + "|(WatermarkAssigner|MiniBatchAssigner|(Async)?Calc|Correlate|Expand|Join|LookupJoin|Rank"
+          "(Source|Sink): .*|.*: (Writer|Committer|(Retracting)?Input|RetractionBuffer|CheckpointBuffer)"
+              + "|(WatermarkAssigner|MiniBatchAssigner|(Async)?(Calc|Correlate)|Expand|(Lookup|Multi)?Join"
+              + "|Rank|(Sort)?Limit|GroupTableAggregate"
               + "|(Local|Global|Incremental)?GroupAggregate|ChangelogNormalize|DropUpdateBefore"
               + "|ConstraintEnforcer|SinkMaterializer|StreamRecordTimestampInserter)[\\[(].*");
 

@@ -20,6 +20,8 @@ import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.checkpoint.OperatorState;
+import org.apache.flink.table.api.TableConfig;
+import org.apache.flink.table.api.config.OptimizerConfigOptions;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
@@ -75,7 +77,9 @@ public final class LodestarTableFactory
         new LodestarTableSource(
             binding,
             scan,
-            options.getOptional(ConnectorOptions.LOOKUP_ASYNC).orElse(isBatch),
+            () ->
+                options.getOptional(ConnectorOptions.LOOKUP_ASYNC).orElse(isBatch)
+                    && (!isBatch || disableMultipleInput(context)),
             Suppliers.memoize(
                     () ->
                         options
@@ -87,6 +91,19 @@ public final class LodestarTableFactory
       return new WatermarkFreeTableSource(source);
     }
     return Boolean.FALSE.equals(pushesWatermarks) ? source : new WatermarkedTableSource(source);
+  }
+
+  /**
+   * Flink 2.3 can merge an asynchronous lookup join into a multiple-input operator, in which it
+   * cannot start, and has only a session option against that. Returns false if that stays enabled.
+   */
+  private static boolean disableMultipleInput(Context context) {
+    var option = OptimizerConfigOptions.TABLE_OPTIMIZER_MULTIPLE_INPUT_ENABLED;
+    if (context.getConfiguration() instanceof TableConfig config
+        && config.getOptional(option).isEmpty()) {
+      config.set(option, false);
+    }
+    return !context.getConfiguration().get(option);
   }
 
   /**
@@ -138,11 +155,14 @@ public final class LodestarTableFactory
         options.getOptional(ConnectorOptions.AS_OF).isEmpty(),
         "a sink writes the current rows of table '%s', so 'scan.as-of' does not apply",
         binding.tableName());
+    Buffering requested = options.get(ConnectorOptions.BUFFERING);
+    Buffering resolved = resolveBuffering(context, requested);
     return new LodestarTableSink(
         binding,
         context.getCatalogTable().getResolvedSchema().getColumnNames(),
         options.get(ConnectorOptions.DELETE_MODE),
-        resolveBuffering(context, options.get(ConnectorOptions.BUFFERING)),
+        resolved,
+        resolved != requested,
         options.get(ConnectorOptions.ROLLBACK));
   }
 

@@ -24,6 +24,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
 
   private final @Nullable DeleteMode deleteMode;
   private final Buffering buffering;
+  private final boolean replacesNoBuffering;
   private final boolean rollsBack;
   private int @Nullable [] targetFields;
 
@@ -35,11 +36,13 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
       List<String> declaredColumns,
       @Nullable DeleteMode deleteMode,
       Buffering buffering,
+      boolean replacesNoBuffering,
       boolean rollsBack) {
     this.binding = binding;
     this.deleteMode = deleteMode;
     this.declaredColumns = declaredColumns;
     this.buffering = buffering;
+    this.replacesNoBuffering = replacesNoBuffering;
     this.rollsBack = rollsBack;
   }
 
@@ -103,7 +106,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
     return SinkV2Provider.of(
         isInsertOnly
             ? sink.withInsertOnlyInput()
-            : sink.withCompleteRetractions(inputMode != null));
+            : sink.withCompleteRetractions(inputMode != null, replacesNoBuffering));
   }
 
   /** A declaration may omit a column on purpose, or because the column was added after it. */
@@ -120,7 +123,9 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
 
   @Override
   public DynamicTableSink copy() {
-    var copy = new LodestarTableSink(binding, declaredColumns, deleteMode, buffering, rollsBack);
+    var copy =
+        new LodestarTableSink(
+            binding, declaredColumns, deleteMode, buffering, replacesNoBuffering, rollsBack);
     copy.targetFields = targetFields;
     copy.inputMode = inputMode;
     return copy;

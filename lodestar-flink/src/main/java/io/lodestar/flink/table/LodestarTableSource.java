@@ -34,7 +34,7 @@ class LodestarTableSource
         SupportsFilterPushDown,
         SupportsReadingMetadata {
   private final ScanOptions options;
-  private final boolean isLookupAsync;
+  private final BooleanSupplier isLookupAsync;
   private final BooleanSupplier prunesByKey;
   private TableBinding binding;
   private KeyValues keys = KeyValues.ANY;
@@ -43,7 +43,7 @@ class LodestarTableSource
   LodestarTableSource(
       TableBinding binding,
       ScanOptions options,
-      boolean isLookupAsync,
+      BooleanSupplier isLookupAsync,
       BooleanSupplier prunesByKey) {
     this.binding = binding;
     this.options = options;
@@ -92,7 +92,7 @@ class LodestarTableSource
         binding.table().bucketKey(),
         keyType.getFieldNames());
     var function = new RowLookupFunction(binding, keyType);
-    return isLookupAsync
+    return isLookupAsync.getAsBoolean()
         ? new RowLookupProvider(function)
         : LookupFunctionProvider.of(new BlockingLookupFunction(function));
   }

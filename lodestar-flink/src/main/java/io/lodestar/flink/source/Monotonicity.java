@@ -1,0 +1,141 @@
+package io.lodestar.flink.source;
+
+import static io.lodestar.flink.plan.OperatorDescription.ORDERED_FORMAT_LITERAL;
+import static io.lodestar.flink.plan.OperatorDescription.splitOutsideBrackets;
+
+import io.lodestar.flink.plan.TrackedColumns;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Tells how an expression of an operator's description changes from a row to its retraction, which
+ * has a greater offset and timestamp. False is less than true.
+ *
+ * @param differing the columns in which a retraction differs
+ * @param increasing those of them in which it is never less
+ */
+record Monotonicity(TrackedColumns differing, TrackedColumns increasing) {
+  enum Direction {
+    CONSTANT,
+    INCREASING,
+    DECREASING,
+    UNKNOWN;
+
+    Direction negate() {
+      return this == INCREASING ? DECREASING : this == DECREASING ? INCREASING : this;
+    }
+
+    Direction combine(Direction other) {
+      return this == CONSTANT ? other : other == CONSTANT || other == this ? this : UNKNOWN;
+    }
+  }
+
+  private static final List<String> OPERATORS =
+      List.of(" OR ", " AND ", " > ", " >= ", " < ", " <= ", " + ", " - ", " * ", " / ", " /INT ");
+
+  private static final Pattern PREDICATE = Pattern.compile("(.*) IS (NOT )?(NULL|TRUE|FALSE)");
+  private static final Pattern CALL = Pattern.compile("(\\w*)\\((.*)\\)");
+  private static final Pattern POSITIVE_NUMBER = Pattern.compile("\\d[\\d.]*(:.*)?");
+
+  /** Matches the types to which a cast keeps the order of offsets and timestamps. */
+  private static final String ORDERED_TYPE =
+      "(?:BIGINT|DECIMAL|DOUBLE|DATE|TIMESTAMP\\w*)(?:\\([\\d, ]+\\))?(?: \\*ROWTIME\\*)?";
+
+  /** Matches the calls whose result has the order of the group. */
+  private static final List<Pattern> ORDERED_CALLS =
+      List.of(
+          Pattern.compile("CAST\\((.*) AS " + ORDERED_TYPE + "\\)"),
+          Pattern.compile("CAST\\((\\(.* /INT \\d+\\)) AS INTEGER\\)"),
+          Pattern.compile("EXTRACT\\((?:YEAR|EPOCH), (.*)\\)"),
+          Pattern.compile("(?:FLOOR|CEIL)\\((.*), [A-Z]+\\)"),
+          Pattern.compile("DATE_FORMAT\\((.*), " + ORDERED_FORMAT_LITERAL + "\\)"),
+          Pattern.compile("UNIX_TIMESTAMP\\(CAST\\((.*) AS VARCHAR\\(\\d+\\)\\)\\)"));
+
+  /** Matches the current time, or a later one. */
+  private static final Pattern CURRENT_TIME =
+      Pattern.compile(
+          "(CAST\\(|\\()*(NOW|CURRENT_(DATE|TIMESTAMP|ROW_TIMESTAMP)|LOCALTIMESTAMP|PROCTIME_MATERIALIZE\\(PROCTIME)\\(\\)"
+              + "(\\)| \\+ \\d[^()]*| AS TIMESTAMP\\w*\\(\\d\\))*");
+
+  Direction findDirection(String expression) {
+    if (!differing.isReferencedBy(expression)) {
+      return Direction.CONSTANT;
+    }
+    if (expression.matches(increasing.toRegex())) {
+      return Direction.INCREASING;
+    }
+    for (String operator : OPERATORS) {
+      List<String> operands = splitOutsideBrackets(expression, operator);
+      if (operands.size() > 1) {
+        return applyOperator(operator.strip(), operands);
+      }
+    }
+    Matcher predicate = PREDICATE.matcher(expression);
+    if (predicate.matches()) {
+      Direction operand = findDirection(predicate.group(1));
+      if (predicate.group(3).equals("NULL")) {
+        return operand == Direction.UNKNOWN ? operand : Direction.CONSTANT;
+      }
+      boolean isNegated = (predicate.group(2) != null) == predicate.group(3).equals("TRUE");
+      return isNegated ? operand.negate() : operand;
+    }
+    return applyFunction(expression);
+  }
+
+  private Direction applyOperator(String operator, List<String> operands) {
+    String left = operands.get(0);
+    String right = operands.get(1);
+    return switch (operator) {
+      case "OR", "AND", "+" -> combineDirections(operands);
+      case "-" -> findDirection(left).combine(findDirection(right).negate());
+      case ">", ">=" -> compareOperands(left, right);
+      case "<", "<=" -> compareOperands(right, left);
+      default ->
+          POSITIVE_NUMBER.matcher(right).matches()
+              ? findDirection(left)
+              : operator.equals("*") && POSITIVE_NUMBER.matcher(left).matches()
+                  ? findDirection(right)
+                  : Direction.UNKNOWN;
+    };
+  }
+
+  /** No change is later than the current time. */
+  private Direction compareOperands(String greater, String less) {
+    return CURRENT_TIME.matcher(greater).matches()
+            && less.matches(
+                "((CAST|Reinterpret)\\()*"
+                    + increasing.toRegex()
+                    + "( AS "
+                    + ORDERED_TYPE
+                    + "|\\))*")
+        ? Direction.CONSTANT
+        : findDirection(greater).combine(findDirection(less).negate());
+  }
+
+  private Direction applyFunction(String expression) {
+    Matcher call = CALL.matcher(expression);
+    if (!call.matches() || splitOutsideBrackets(expression, " ").size() > 1) {
+      return Direction.UNKNOWN;
+    }
+    for (Pattern pattern : ORDERED_CALLS) {
+      Matcher ordered = pattern.matcher(expression);
+      if (ordered.matches()) {
+        return findDirection(ordered.group(1));
+      }
+    }
+    List<String> arguments = splitOutsideBrackets(call.group(2), ", ");
+    return switch (call.group(1)) {
+      case "", "Reinterpret", "COALESCE", "GREATEST", "LEAST", "FLOOR", "CEIL" ->
+          combineDirections(arguments);
+      case "NOT" -> combineDirections(arguments).negate();
+      default -> Direction.UNKNOWN;
+    };
+  }
+
+  private Direction combineDirections(List<String> expressions) {
+    return expressions.stream()
+        .map(this::findDirection)
+        .reduce(Direction.CONSTANT, Direction::combine);
+  }
+}
