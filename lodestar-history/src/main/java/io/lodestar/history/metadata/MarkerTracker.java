@@ -21,12 +21,26 @@ public final class MarkerTracker {
 
   private static final long MAX_RECENT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A probe stops below a marker that the store has lost, so a listing follows after this time. */
+  private static final long MIN_UNCHANGED_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_UNCHANGED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** {@code confirmedAtNanos} is the time of the last listing, or of the last new marker. */
   private record Observation(
-      @Nullable Marker marker, long listedAtNanos, long probedAtNanos, long confirmedAtNanos) {}
+      @Nullable Marker marker,
+      long createdAtNanos,
+      long listedAtNanos,
+      long probedAtNanos,
+      long confirmedAtNanos) {
+    /**
+     * A probe stops below a marker that the store has lost. The first listing may precede the
+     * repair by seconds, as after a power loss, so the intervals start short and double.
+     */
+    boolean needsListing(long nowNanos) {
+      return nowNanos - confirmedAtNanos
+          >= Math.clamp(
+              confirmedAtNanos - createdAtNanos, MIN_UNCHANGED_NANOS, MAX_UNCHANGED_NANOS);
+    }
+  }
 
   private final HistoryStore store;
   private final LongSupplier nanoClock;
@@ -65,9 +79,7 @@ public final class MarkerTracker {
               Math.ceilDiv(now - previous.probedAtNanos(), EXPECTED_COMMIT_INTERVAL_NANOS));
       if (sequence == knownSequence) {
         // A leader with a shorter plan lifetime may have collected the next marker, and this one.
-        if (sequence == 0
-            || now - previous.confirmedAtNanos() >= MAX_UNCHANGED_NANOS
-            || !table.hasMarker(sequence)) {
+        if (sequence == 0 || previous.needsListing(now) || !table.hasMarker(sequence)) {
           sequence = table.findLatestSequence();
         } else {
           confirmedAtNanos = previous.confirmedAtNanos();
@@ -81,7 +93,14 @@ public final class MarkerTracker {
       }
       marker = newer;
     }
-    observations.put(tableUuid, new Observation(marker, listedAtNanos, now, confirmedAtNanos));
+    observations.put(
+        tableUuid,
+        new Observation(
+            marker,
+            previous == null ? now : previous.createdAtNanos(),
+            listedAtNanos,
+            now,
+            confirmedAtNanos));
     return marker;
   }
 

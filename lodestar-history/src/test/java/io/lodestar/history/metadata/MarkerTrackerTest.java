@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MarkerTrackerTest {
   private static final UUID TABLE = new UUID(1, 1);
@@ -61,14 +63,16 @@ class MarkerTrackerTest {
     assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(60);
   }
 
-  @Test
-  void findsMarkersAboveLostOnesWithinOneMinute() {
+  @ParameterizedTest
+  @CsvSource({"3, 4", "600, 60"})
+  void findsMarkersAboveLostOnes(int repairSecond, int maxDelaySeconds) {
     var longTracker = new MarkerTracker(store, () -> nowNanos, Duration.ofHours(1));
     writeMarkers(1, 3);
-    assertThat(longTracker.findMarker(TABLE).sequence()).isEqualTo(3);
-    writeMarkers(6, 7);
 
-    for (int second = 0; second < 60; second++) {
+    for (int second = 0; second < repairSecond + maxDelaySeconds; second++) {
+      if (second == repairSecond) {
+        writeMarkers(6, 7);
+      }
       longTracker.findMarker(TABLE);
       nowNanos += Duration.ofSeconds(1).toNanos();
     }
