@@ -55,6 +55,12 @@ public final class ChangesCommand implements Callable<Integer> {
           "Also prints lines with the position at which --from continues. Needs the jsonl format.")
   private boolean printsPositions;
 
+  @Option(
+      names = "--include-expired",
+      description =
+          "Accepts start offsets that have expired but are still in the hot log, for a recovery from the loss of the blob store.")
+  private boolean includesExpired;
+
   @Mixin private BucketOptions bucketOptions = new BucketOptions();
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
@@ -75,7 +81,8 @@ public final class ChangesCommand implements Callable<Integer> {
               follow,
               bucketOptions.getBuckets(),
               readerName,
-              /* commitsOffsets= */ true)
+              /* commitsOffsets= */ true,
+              includesExpired)
           .run(client.openTable(tableName), sink, ScanAdmission.WHOLE_PROCESS);
       sink.finish();
     }

@@ -60,7 +60,7 @@ class DropIT {
         if (response.statusCode() == 200) {
           assertThat(response.body()).doesNotContain("first", oldUuid);
         } else {
-          assertThat(response.statusCode()).isIn(404, 503);
+          assertThat(response.statusCode()).as(response.body()).isEqualTo(503);
         }
       }
 
@@ -74,6 +74,48 @@ class DropIT {
       runCommand("table drop old --yes --purge").expectExitCode(0);
       assertThat(runCommand("table list-dropped").getField("uuid")).containsExactly(newUuid);
     }
+  }
+
+  @Test
+  void gatewayThatMissedReuseOfNameServesTheNewTable() {
+    try (ProcessCluster started =
+            ProcessCluster.startWithProxies(directory, ProcessCluster.createTestSpec(3));
+        HttpClient http = HttpClient.newHttpClient()) {
+      cluster = started;
+      var unused = createTable(3, "first");
+      assertThat(postBody(http, "lookup", KEY).join().body()).contains("first");
+      cluster.getProxies().isolateFromNodes(3);
+      runCommand("table drop stock --yes").expectExitCode(0);
+      runCommand(
+              "table create stock --columns=id\tINT,note\tINT --primary-key=id --buckets=1 --replicas=2")
+          .expectExitCode(0);
+
+      // The last request fits only the new schema.
+      String delete = "{\"op\": \"delete\", \"key\": " + KEY + "}";
+      var responses =
+          List.of(
+              postBody(http, "lookup", KEY),
+              postBody(http, "buckets", "[" + KEY + "]"),
+              postBody(http, "multi-write", "[" + delete + "]"),
+              postBody(http, "write", "{\"op\": \"upsert\", \"row\": {\"id\": 2, \"note\": 7}}"));
+      assertThat(runCommand("scan stock").out()).doesNotContain("first");
+      cluster.getProxies().healPartitions();
+
+      for (var future : responses) {
+        HttpResponse<String> response = future.join();
+        assertThat(response.statusCode()).as(response.body()).isIn(200, 503, 504);
+        assertThat(response.body()).doesNotContain("was dropped", "first");
+      }
+    }
+  }
+
+  private CompletableFuture<HttpResponse<String>> postBody(
+      HttpClient http, String action, String body) {
+    return http.sendAsync(
+        newRequest("/v1/tables/stock/" + action)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   /** Returns the UUID of a new table with one row. */

@@ -11,12 +11,20 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.ProcessCluster;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repetitions of HTTP writes with an idempotency key. */
 @Timeout(300)
@@ -59,6 +67,30 @@ class HttpRepetitionIT {
                   .row()
                   .getValue("total"))
           .isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newKeysApplyRightAfterPauseOfGateway(boolean reusesConnection) throws Exception {
+    startCluster(1, "1s");
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var unused = postIncrement(http, "expiring");
+      cluster.pauseNode(1);
+      // The pause outlasts the key's retention of 3 s.
+      Thread.sleep(Duration.ofSeconds(4));
+      cluster.resumeNode(1);
+
+      List<String> responses = new ArrayList<>();
+      for (int index = 0; index < 30; index++) {
+        String key = "new" + index;
+        responses.add(
+            reusesConnection ? postIncrement(http, key) : postWrite("write", key, INCREMENT));
+      }
+      // The first can arrive before the node has read the input that waited during the pause.
+      assertThat(responses)
+          .filteredOn(response -> response.contains("applied"))
+          .hasSizeGreaterThan(20);
     }
   }
 
@@ -114,6 +146,17 @@ class HttpRepetitionIT {
       sendRequest(socket, action, key, body);
       return readResponse(socket);
     }
+  }
+
+  private String postIncrement(HttpClient http, String key) throws Exception {
+    var uri =
+        URI.create("http://" + cluster.getNode(1).getHttpAddress() + "/v1/tables/items/write");
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("Idempotency-Key", key)
+            .POST(HttpRequest.BodyPublishers.ofString(INCREMENT))
+            .build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 
   private static void sendRequest(Socket socket, String action, String key, String body)

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     hot log, which spares the storage nodes but needs the blob store
  * @param outageTimeout how long a bucket may have no leader before the stream fails; null for the
  *     client's request timeout or, if the stream never ends, for no limit
+ * @param includesExpired accepts start offsets that have expired but are still in the hot log,
+ *     which is their only source after the loss of the blob store
  */
 public record StreamOptions(
     StreamStart start,
@@ -20,10 +22,11 @@ public record StreamOptions(
     @Nullable List<Integer> buckets,
     @Nullable List<String> columns,
     boolean prefersHistory,
-    @Nullable Duration outageTimeout) {
+    @Nullable Duration outageTimeout,
+    boolean includesExpired) {
   /** Follows all buckets and columns from the earliest change. */
   public static final StreamOptions DEFAULT =
-      new StreamOptions(StreamStart.EARLIEST, StreamEnd.NEVER, null, null, false, null);
+      new StreamOptions(StreamStart.EARLIEST, StreamEnd.NEVER, null, null, false, null, false);
 
   public StreamOptions {
     buckets = buckets == null ? null : buckets.stream().distinct().sorted().toList();
@@ -31,26 +34,36 @@ public record StreamOptions(
   }
 
   public StreamOptions withStart(StreamStart newStart) {
-    return new StreamOptions(newStart, end, buckets, columns, prefersHistory, outageTimeout);
+    return new StreamOptions(
+        newStart, end, buckets, columns, prefersHistory, outageTimeout, includesExpired);
   }
 
   public StreamOptions withEnd(StreamEnd newEnd) {
-    return new StreamOptions(start, newEnd, buckets, columns, prefersHistory, outageTimeout);
+    return new StreamOptions(
+        start, newEnd, buckets, columns, prefersHistory, outageTimeout, includesExpired);
   }
 
   public StreamOptions withBuckets(@Nullable List<Integer> newBuckets) {
-    return new StreamOptions(start, end, newBuckets, columns, prefersHistory, outageTimeout);
+    return new StreamOptions(
+        start, end, newBuckets, columns, prefersHistory, outageTimeout, includesExpired);
   }
 
   public StreamOptions withColumns(@Nullable List<String> newColumns) {
-    return new StreamOptions(start, end, buckets, newColumns, prefersHistory, outageTimeout);
+    return new StreamOptions(
+        start, end, buckets, newColumns, prefersHistory, outageTimeout, includesExpired);
   }
 
   public StreamOptions withPreferHistory(boolean newValue) {
-    return new StreamOptions(start, end, buckets, columns, newValue, outageTimeout);
+    return new StreamOptions(
+        start, end, buckets, columns, newValue, outageTimeout, includesExpired);
   }
 
   public StreamOptions withOutageTimeout(@Nullable Duration timeout) {
-    return new StreamOptions(start, end, buckets, columns, prefersHistory, timeout);
+    return new StreamOptions(
+        start, end, buckets, columns, prefersHistory, timeout, includesExpired);
+  }
+
+  public StreamOptions withIncludeExpired(boolean newValue) {
+    return new StreamOptions(start, end, buckets, columns, prefersHistory, outageTimeout, newValue);
   }
 }

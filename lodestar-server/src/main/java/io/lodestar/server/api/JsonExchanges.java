@@ -1,9 +1,11 @@
 package io.lodestar.server.api;
 
 import com.google.common.primitives.Longs;
+import io.lodestar.client.Table;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.server.api.ByteBudget.Reservation;
+import io.lodestar.server.api.TableCache.NamedTable;
 import io.lodestar.server.http.HttpCall;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class JsonExchanges {
   private static final int MAX_BODY_BYTES = 8 << 20;
   private static final Duration BODY_BUDGET_TIMEOUT = Duration.ofSeconds(5);
+
+  interface TableHandler {
+    Object computeResult(Table table, byte[] body, Reservation results);
+  }
 
   private final ByteBudget bodyBudget;
   private final ByteBudget resultBudget;
@@ -42,6 +48,16 @@ final class JsonExchanges {
     try (Reservation results = resultBudget.new Reservation()) {
       TableApi.sendValue(call, handleBody(call, maxBytes, body -> handler.apply(body, results)));
     }
+  }
+
+  /** Like {@link #serveBody}, for a request that may run again on its table's successor. */
+  void serveTableBody(
+      HttpCall call, NamedTable name, TableHandler handler, String... parameterNames)
+      throws IOException {
+    serveBody(
+        call,
+        (body, results) -> name.serveRequest(table -> handler.computeResult(table, body, results)),
+        parameterNames);
   }
 
   private Object handleBody(HttpCall call, int maxBytes, Function<byte[], Object> handler)

@@ -86,7 +86,8 @@ final class QueryRoutes {
             getBuckets(call),
             readerName.orElse(null),
             // Only the client knows which of the sent changes it has processed.
-            /* commitsOffsets= */ false);
+            /* commitsOffsets= */ false,
+            /* includesExpired= */ false);
     ClientInternals.getContext(table).setColdReadGate(coldReadGate);
     if (query.follow()) {
       call.markEndless();

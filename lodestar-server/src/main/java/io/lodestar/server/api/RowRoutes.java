@@ -18,6 +18,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.api.ByteBudget.Reservation;
+import io.lodestar.server.api.TableCache.NamedTable;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpException;
 import java.io.IOException;
@@ -54,27 +55,29 @@ final class RowRoutes {
     this.exchanges = exchanges;
   }
 
-  void lookUp(HttpCall call, Table table) throws IOException {
-    exchanges.serveBody(
+  void lookUp(HttpCall call, NamedTable name) throws IOException {
+    exchanges.serveTableBody(
         call,
-        (body, results) -> {
+        name,
+        (table, body, results) -> {
           byte[] key =
               new JsonRequestParser(table.getSchema()).parseKey(body, 0, body.length).toKey();
           return lookUpKeys(table, List.of(key), results).getFirst();
         });
   }
 
-  void lookUpMany(HttpCall call, Table table) throws IOException {
-    exchanges.serveBody(
+  void lookUpMany(HttpCall call, NamedTable name) throws IOException {
+    exchanges.serveTableBody(
         call,
-        (body, results) -> {
+        name,
+        (table, body, results) -> {
           List<byte[]> keys =
               new JsonRequestParser(table.getSchema()).parseKeys(body, MAX_KEY_COUNT);
           return Map.of("results", lookUpKeys(table, keys, results));
         });
   }
 
-  void scanBucketKey(HttpCall call, Table table) throws IOException {
+  void scanBucketKey(HttpCall call, NamedTable name) throws IOException {
     String limitText = call.getQueryParameter("limit").orElse(String.valueOf(MAX_PAGE_ROW_COUNT));
     int limit = Objects.requireNonNullElse(Ints.tryParse(limitText), 0);
     checkArgument(
@@ -82,9 +85,10 @@ final class RowRoutes {
         "limit=%s is invalid; expected 1 to %s",
         limitText,
         MAX_PAGE_ROW_COUNT);
-    exchanges.serveBody(
+    exchanges.serveTableBody(
         call,
-        (body, reservation) -> {
+        name,
+        (table, body, reservation) -> {
           var parser = new JsonRequestParser(table.getSchema());
           Row afterKey =
               call.getQueryParameter("after")
@@ -118,21 +122,23 @@ final class RowRoutes {
         "after");
   }
 
-  void findBuckets(HttpCall call, Table table) throws IOException {
-    // No leader is asked, so nothing else would notice that the name refers to another table.
-    TableInfo info = table.refreshInfo();
-    exchanges.serveBody(
+  void findBuckets(HttpCall call, NamedTable name) throws IOException {
+    exchanges.serveTableBody(
         call,
-        (body, _) ->
-            Map.of(
-                "buckets",
-                new JsonRequestParser(info.schema())
-                    .parseBucketKeys(body, MAX_KEY_COUNT).stream()
-                        .map(
-                            key ->
-                                Schema.getBucket(
-                                    Schema.hashKey(key, 0, key.length), info.bucketCount()))
-                        .toList()));
+        name,
+        (table, body, _) -> {
+          // No leader is asked, so nothing else would notice that the name refers to another table.
+          TableInfo info = table.refreshInfo();
+          return Map.of(
+              "buckets",
+              new JsonRequestParser(info.schema())
+                  .parseBucketKeys(body, MAX_KEY_COUNT).stream()
+                      .map(
+                          key ->
+                              Schema.getBucket(
+                                  Schema.hashKey(key, 0, key.length), info.bucketCount()))
+                      .toList());
+        });
   }
 
   private static List<Object> lookUpKeys(Table table, List<byte[]> keys, Reservation results) {

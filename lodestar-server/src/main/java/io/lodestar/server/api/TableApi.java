@@ -1,17 +1,15 @@
 package io.lodestar.server.api;
 
-import static io.lodestar.client.internal.ClientInternals.getContext;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.io.Resources;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
-import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.security.Permission;
+import io.lodestar.server.api.TableCache.NamedTable;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
@@ -20,7 +18,6 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -28,13 +25,12 @@ import java.util.function.Supplier;
  * node's credentials, so each route checks the caller's permission before it touches a table.
  */
 public final class TableApi {
-  private interface Route {
-    void serve(HttpCall call, Table table) throws IOException;
+  private interface Route<T> {
+    void serve(HttpCall call, T table) throws IOException;
   }
 
-  private final NodeContext node;
   private final Supplier<Lodestar> client;
-  private final Map<String, Table> tables = new ConcurrentHashMap<>();
+  private final TableCache tables;
   private final ListingLimiter listings = new ListingLimiter();
   private final RowRoutes rows;
   private final WriteRoutes writes;
@@ -42,7 +38,6 @@ public final class TableApi {
   private final QueryRoutes queries;
 
   private TableApi(NodeContext node, Supplier<Lodestar> client) {
-    this.node = node;
     long heapBytes = node.config().getMachine().heapBytes();
     var exchanges = new JsonExchanges(node.memory());
     rows = new RowRoutes(exchanges);
@@ -50,6 +45,7 @@ public final class TableApi {
     readers = new ReaderRoutes(node, exchanges);
     queries = new QueryRoutes(heapBytes, node.memory(), readers);
     this.client = client;
+    tables = new TableCache(() -> node.metadata().get(), client);
   }
 
   public static void addHandlers(HttpEndpoint http, NodeContext node, Supplier<Lodestar> client) {
@@ -113,12 +109,12 @@ public final class TableApi {
                 call.checkQueryParameters();
                 sendValue(call, describeTable(table.refreshInfo()));
               });
-      case "write" -> serve(call, "POST", Permission.WRITE, name, writes::write);
-      case "multi-write" -> serve(call, "POST", Permission.WRITE, name, writes::writeMany);
-      case "lookup" -> serve(call, "POST", Permission.READ, name, rows::lookUp);
-      case "multi-get" -> serve(call, "POST", Permission.READ, name, rows::lookUpMany);
-      case "scan-bucket-key" -> serve(call, "POST", Permission.READ, name, rows::scanBucketKey);
-      case "buckets" -> serve(call, "POST", Permission.READ, name, rows::findBuckets);
+      case "write" -> servePost(call, Permission.WRITE, name, writes::write);
+      case "multi-write" -> servePost(call, Permission.WRITE, name, writes::writeMany);
+      case "lookup" -> servePost(call, Permission.READ, name, rows::lookUp);
+      case "multi-get" -> servePost(call, Permission.READ, name, rows::lookUpMany);
+      case "scan-bucket-key" -> servePost(call, Permission.READ, name, rows::scanBucketKey);
+      case "buckets" -> servePost(call, Permission.READ, name, rows::findBuckets);
       case "scan" -> serve(call, "GET", Permission.READ, name, queries::scan);
       case "changes" -> serve(call, "GET", Permission.READ, name, queries::readChanges);
       case "readers" -> serve(call, "GET", Permission.READ, name, readers::listReaders);
@@ -151,27 +147,19 @@ public final class TableApi {
     }
   }
 
-  private void serve(HttpCall call, String method, Permission permission, String name, Route route)
+  private void serve(
+      HttpCall call, String method, Permission permission, String name, Route<Table> route)
       throws IOException {
     call.checkMethod(method);
     call.checkPermission(permission, name);
-    // Writes and lookups reach a bucket's leader, which refuses a dropped table. A query may not.
-    route.serve(call, method.equals("GET") ? client.get().openTable(name) : openTable(name));
+    route.serve(call, client.get().openTable(name));
   }
 
-  /** Reuses a handle while the node's metadata has the same table under that name. */
-  private Table openTable(String name) {
-    Table cached = tables.get(name);
-    ClusterMetadata metadata = node.metadata().get();
-    if (cached != null
-        && getContext(cached).getFailure() == null
-        && metadata.findTable(cached.getInfo().id()) != null) {
-      return cached;
-    }
-    tables.values().removeIf(table -> metadata.isTableDropped(table.getInfo().id()));
-    Table opened = client.get().openTable(name);
-    tables.put(name, opened);
-    return opened;
+  private void servePost(HttpCall call, Permission permission, String name, Route<NamedTable> route)
+      throws IOException {
+    call.checkMethod("POST");
+    call.checkPermission(permission, name);
+    route.serve(call, tables.resolveName(name));
   }
 
   private static Map<String, Object> describeTable(TableInfo table) {

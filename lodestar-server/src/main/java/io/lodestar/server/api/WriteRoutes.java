@@ -15,6 +15,7 @@ import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.api.TableCache.NamedTable;
 import io.lodestar.server.http.HttpCall;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,11 +40,12 @@ final class WriteRoutes {
     this.exchanges = exchanges;
   }
 
-  void write(HttpCall call, Table table) throws IOException {
+  void write(HttpCall call, NamedTable name) throws IOException {
     Optional<String> key = findIdempotencyKey(call);
-    exchanges.serveBody(
+    exchanges.serveTableBody(
         call,
-        (body, _) -> {
+        name,
+        (table, body, _) -> {
           ParsedWrites parsed =
               parseWrites(
                   table,
@@ -53,11 +55,12 @@ final class WriteRoutes {
         });
   }
 
-  void writeMany(HttpCall call, Table table) throws IOException {
+  void writeMany(HttpCall call, NamedTable name) throws IOException {
     Optional<String> key = findIdempotencyKey(call);
-    exchanges.serveBody(
+    exchanges.serveTableBody(
         call,
-        (body, _) -> {
+        name,
+        (table, body, _) -> {
           // All are parsed first, so that an error status still means that nothing was written.
           ParsedWrites parsed =
               parseWrites(
@@ -91,7 +94,10 @@ final class WriteRoutes {
     }
   }
 
-  /** Throws the error of {@code parsed} if it has one and none of its writes is a repetition. */
+  /**
+   * Throws if all writes find the table dropped, or if {@code parsed} has an error and none of them
+   * is a repetition.
+   */
   private static List<CompletableFuture<Object>> submitWrites(
       HttpCall call, Table table, ParsedWrites parsed, IntFunction<Optional<String>> keysByIndex) {
     IllegalArgumentException error = parsed.error();
@@ -110,18 +116,22 @@ final class WriteRoutes {
       results.add(callback.result());
     }
     buffer.submit();
-    if (error != null && results.stream().allMatch(WriteRoutes::isRejectedAsInvalid)) {
+    if (error != null
+        && results.stream().allMatch(result -> hasFailedWith(result, ErrorCode.INVALID_ARGUMENT))) {
       throw error;
+    }
+    if (!results.isEmpty()
+        && results.stream().allMatch(result -> hasFailedWith(result, ErrorCode.NOT_FOUND))) {
+      // Throws, so that the writes can go to a table that has taken the name.
+      var unused = await(results.getFirst());
     }
     return results;
   }
 
-  private static boolean isRejectedAsInvalid(CompletableFuture<Object> result) {
+  private static boolean hasFailedWith(CompletableFuture<Object> result, ErrorCode code) {
     return await(
         result.handle(
-            (_, failure) ->
-                failure instanceof LodestarException e
-                    && e.getCode() == ErrorCode.INVALID_ARGUMENT));
+            (_, failure) -> failure instanceof LodestarException e && e.getCode() == code));
   }
 
   private static Optional<String> findIdempotencyKey(HttpCall call) {

@@ -23,8 +23,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.LongSupplier;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one virtual thread read and write a channel's HTTP messages with blocking calls.
@@ -39,7 +39,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   private final Channel channel;
   private final ConnectionLimiter limiter;
   private final Duration timeout;
-  private final LongSupplier arrivalClock;
+  private final ArrivalClock arrivalClock;
+
+  /** The unread requests arrived after this time. Used on the event loop, like the next field. */
+  private long emptyNanos;
+
+  /**
+   * Since when the loop has been waiting for more input. Null while reading is paused, and before
+   * the first request, which may have waited for the TLS handshake.
+   */
+  private @Nullable Long readingNanos;
 
   /** The earliest arrival time of each queued request. */
   private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
@@ -53,7 +62,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   private long responseBytes;
 
   HttpConnection(
-      Channel channel, ConnectionLimiter limiter, Duration timeout, LongSupplier arrivalClock) {
+      Channel channel,
+      ConnectionLimiter limiter,
+      Duration timeout,
+      ArrivalClock arrivalClock,
+      long minConnectNanos) {
+    emptyNanos = minConnectNanos;
     this.arrivalClock = arrivalClock;
     this.channel = channel;
     this.limiter = limiter;
@@ -150,12 +164,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
         return;
       }
       if (message instanceof HttpRequest) {
-        arrivalNanos.add(arrivalClock.getAsLong());
+        long idleNanos = arrivalClock.getIdleNanos();
+        if (readingNanos != null && idleNanos - readingNanos > 0) {
+          emptyNanos = idleNanos;
+        }
+        arrivalNanos.add(arrivalClock.getMinArrivalNanos(emptyNanos));
       }
       messages.add((HttpObject) message);
       if (messages.size() > MAX_QUEUED_COUNT) {
         channel.config().setAutoRead(false);
       }
+      readingNanos = channel.config().isAutoRead() ? System.nanoTime() : null;
       inputChanged.signalAll();
     } finally {
       inputLock.unlock();

@@ -1,12 +1,12 @@
 package io.lodestar.server.http;
 
-import com.google.common.collect.Streams;
-import io.lodestar.server.concurrent.StallDetector;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -17,12 +17,13 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -40,19 +41,21 @@ final class HttpListener implements AutoCloseable {
   /** A stream position in a URL names every bucket. */
   private static final int MAX_REQUEST_LINE_BYTES = 384 << 10;
 
+  private static final AttributeKey<Long> MIN_CONNECT_NANOS =
+      AttributeKey.valueOf(HttpListener.class, "minConnectNanos");
+
   interface ExchangeHandler {
     /** Sends the response. An exception closes the connection without completing it. */
     void serveExchange(HttpExchange exchange) throws IOException;
   }
 
+  private final ArrivalClock arrivals = new ArrivalClock();
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
           new DefaultThreadFactory("http", /* daemon= */ true),
-          NioIoHandler.newFactory());
+          NioIoHandler.newFactory(SelectorProvider.provider(), () -> arrivals));
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final List<StallDetector> loopStalls =
-      Streams.stream(loops).map(HttpListener::startStallDetector).toList();
   private final @Nullable SslContext tls;
   private final ConnectionLimiter limiter;
   private final Duration clientTimeout;
@@ -75,6 +78,7 @@ final class HttpListener implements AutoCloseable {
     this.drainer = drainer;
     this.clientTimeout = clientTimeout;
     this.handler = handler;
+    arrivals.startStallDetectors(loops);
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loops)
@@ -85,6 +89,14 @@ final class HttpListener implements AutoCloseable {
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(512, 2048, MAX_READ_BYTES))
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object accepted) {
+                    ((Channel) accepted).attr(MIN_CONNECT_NANOS).set(arrivals.getIdleNanos());
+                    context.fireChannelRead(accepted);
+                  }
+                })
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -123,21 +135,6 @@ final class HttpListener implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private static StallDetector startStallDetector(EventExecutor loop) {
-    var stalls = new StallDetector(System::nanoTime);
-    var unused =
-        loop.scheduleWithFixedDelay(
-            stalls::recordTick, 0, StallDetector.TICK_NANOS, TimeUnit.NANOSECONDS);
-    return stalls;
-  }
-
-  /** Dates the input that is read now. Every loop counts, since another may have accepted it. */
-  private long getMinArrivalNanos() {
-    long nowNanos = System.nanoTime();
-    return nowNanos
-        - loopStalls.stream().mapToLong(StallDetector::getRecentStallNanos).max().orElseThrow();
-  }
-
   private void acceptChannel(SocketChannel channel) {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
@@ -149,7 +146,9 @@ final class HttpListener implements AutoCloseable {
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_READ_BYTES),
             byteCount -> limiter.addHeadBytes(channel, byteCount));
-    var connection = new HttpConnection(channel, limiter, clientTimeout, this::getMinArrivalNanos);
+    var connection =
+        new HttpConnection(
+            channel, limiter, clientTimeout, arrivals, channel.attr(MIN_CONNECT_NANOS).get());
     channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
     executor.execute(() -> serveConnection(connection, decoder));
   }

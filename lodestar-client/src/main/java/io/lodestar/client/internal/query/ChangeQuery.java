@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param readerName resumes from this named reader's offsets instead of {@code from}, where it has
  *     any
  * @param commitsOffsets whether the named reader commits the results that the sink has flushed
+ * @param includesExpired see {@link StreamOptions#includesExpired}
  */
 public record ChangeQuery(
     String from,
@@ -49,7 +50,8 @@ public record ChangeQuery(
     boolean follow,
     @Nullable List<Integer> buckets,
     @Nullable String readerName,
-    boolean commitsOffsets) {
+    boolean commitsOffsets,
+    boolean includesExpired) {
   public static final List<String> FIELD_NAMES =
       List.of("bucket", "offset", "timestamp", "op", "before", "after");
 
@@ -88,7 +90,8 @@ public record ChangeQuery(
             .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
             .withEnd(follow ? StreamEnd.NEVER : StreamEnd.CURRENT)
             .withBuckets(buckets)
-            .withColumns(columns);
+            .withColumns(columns)
+            .withIncludeExpired(includesExpired);
     try (ChangeStream stream = table.openStream(options)) {
       if (!fromSnapshot) {
         if (readerName != null || start instanceof StreamStart.AtOffsets) {

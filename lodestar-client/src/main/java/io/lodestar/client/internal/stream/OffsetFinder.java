@@ -70,6 +70,7 @@ public final class OffsetFinder {
     StreamStart start = plan.options().start();
     // History makes this check for the streams that prefer it.
     if (plan.options().prefersHistory()
+        || plan.options().includesExpired()
         || start instanceof StreamStart.Earliest
         || start instanceof StreamStart.Latest) {
       return CompletableFuture.completedFuture(plan);

@@ -59,5 +59,14 @@ class ExpiredStreamScenarioTest {
       assertThatThrownBy(stream::join)
           .hasMessageContaining("retention has removed its history below offset " + earliestOffset);
     }
+
+    // The runbook's recovery from the loss of the blob store needs the expired changes.
+    ChangeStream recovery =
+        scenario.await(
+            table.openStreamAsync(
+                StreamOptions.DEFAULT
+                    .withStart(new StreamStart.AtOffsets(Map.of(bucket, earliestOffset - 1)))
+                    .withIncludeExpired(true)));
+    assertThat(recovery.getPositions().get(bucket)).isEqualTo(earliestOffset - 1);
   }
 }

@@ -1,0 +1,81 @@
+package io.lodestar.server.api;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Table;
+import io.lodestar.core.admin.ClusterMetadata;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The gateway's handles for writes and lookups. Those reach a bucket's leader, which refuses a
+ * dropped table, so a name need not be resolved for each.
+ */
+final class TableCache {
+  /** The table that has a request's name. */
+  interface NamedTable {
+    /**
+     * Runs {@code request}, and once more if it failed on a table whose name has been reused. With
+     * {@link IllegalArgumentException} or {@link ErrorCode#NOT_FOUND}, it must have had no effect.
+     */
+    Object serveRequest(Function<Table, Object> request);
+  }
+
+  private final Supplier<ClusterMetadata> metadata;
+  private final Supplier<Lodestar> client;
+  private final Map<String, Table> tables = new ConcurrentHashMap<>();
+
+  TableCache(Supplier<ClusterMetadata> metadata, Supplier<Lodestar> client) {
+    this.metadata = metadata;
+    this.client = client;
+  }
+
+  NamedTable resolveName(String name) {
+    Table table = openTable(name);
+    return request -> {
+      try {
+        return request.apply(table);
+      } catch (IllegalArgumentException e) {
+        // The request may fit the schema of a table that this node does not know yet.
+        return request.apply(openSuccessor(table, e));
+      } catch (LodestarException e) {
+        if (e.getCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+        return request.apply(openSuccessor(table, e));
+      }
+    };
+  }
+
+  /** Reuses a handle while the node's metadata has the same table under that name. */
+  private Table openTable(String name) {
+    Table cached = tables.get(name);
+    return cached != null
+            && getContext(cached).getFailure() == null
+            && metadata.get().findTable(cached.getInfo().id()) != null
+        ? cached
+        : reopenTable(name);
+  }
+
+  /** Returns the other table that now has the name of {@code table}, or throws {@code failure}. */
+  private Table openSuccessor(Table table, RuntimeException failure) {
+    Table current = reopenTable(table.getInfo().name());
+    if (current.getInfo().uuid().equals(table.getInfo().uuid())) {
+      throw failure;
+    }
+    return current;
+  }
+
+  private Table reopenTable(String name) {
+    ClusterMetadata current = metadata.get();
+    tables.values().removeIf(table -> current.isTableDropped(table.getInfo().id()));
+    Table opened = client.get().openTable(name);
+    tables.put(name, opened);
+    return opened;
+  }
+}
