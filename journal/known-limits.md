@@ -34,7 +34,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | No survivor has a log, and one is wiped | [Open](bug-wiped-survivor-blocks-new-log.md) |
 | A controller's survivor restarts just after a loss, and waits for a learner | [Fixed](bug-restarted-survivor-waits-for-learner.md) |
 | A graceful stop on a full disk does not end | Not reproduced in eight stops of that build, which each took 40 s |
-| Promise checks that never finished | Not reproduced: seed 42 with five nodes and 300 s of load ended after 404 s without a violation, on a busy machine of 32 cores. Both earlier runs were ended from outside, and a run injects every fault even if that takes longer than `--seconds`. The stall of three minutes stays unexplained. |
+| Promise checks that never finished | Not reproduced: seeds 42 and 46 with five nodes ended after 404 s and 369 s without a violation, on a busy machine of 32 cores. Both earlier runs were ended from outside, and a run injects every fault even if that takes longer than `--seconds`. The stall of three minutes stays unexplained. |
 | A segmentation fault of the JVM | Not reproduced, and no attempt was made: it took generational Shenandoah with compact headers, and no launcher sets either option |
 | Elections discard bases in progress | [Fixed](bug-elections-discard-bases.md) |
 | An index copy starts again during a blob outage | [Open](bug-index-copy-restarts-in-blob-outage.md) |
