@@ -8,6 +8,6 @@ An independent tester (a model) of the core found it. A node was paused while a 
 
 **Fix.** After either failure, which has no effect, `TableCache` opens the name again. If another table has it, the request runs on that one. A `multi-write` does so only if every write found the table dropped.
 
-**Test.** `DropIT.gatewayThatMissedReuseOfNameServesTheNewTable`. The other test of that class no longer accepts 404.
+**Test.** `DropIT.gatewayThatMissedReuseOfNameServesTheNewTable`. The other test of that class no longer accepts 404. Both fail without the fix.
 
 **Cost.** An invalid body costs one more call to open the table, and gets 503 instead of 400 while that cannot be opened.

@@ -11,6 +11,6 @@ A connection's first request counts from the accepting loop's time, because it m
 
 Answering 503 instead was rejected: the caller's next attempt would apply a timely repetition twice.
 
-**Test.** `HttpRepetitionIT.newKeysApplyRightAfterPauseOfGateway`, on new and reused connections. `repetitionThroughPausedGatewayDoesNotApplyTwice` shows that a request that did wait is still refused.
+**Test.** `HttpRepetitionIT.newKeysApplyRightAfterPauseOfGateway`, on new and reused connections, fails without the fix. `repetitionThroughPausedGatewayDoesNotApplyTwice` shows that a request that did wait is still refused.
 
 **Cost.** One more system call whenever an HTTP event loop becomes idle. A request that arrives before the loop has caught up cannot be told from one that waited.

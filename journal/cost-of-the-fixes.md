@@ -14,3 +14,24 @@ They added a checksum to every frame, invariants to Raft, the WAL, sessions and 
 
 The host took much CPU time in the three saturated runs, so their latencies are invalid. The runs show no cost, but their noise would hide one of about 10%.
 No change was measured by itself.
+
+## The fixes after build 4e0750cc
+
+They verify files before a commit, charge more memory to the budget, date idempotency keys and fence Flink's writers. Each bug's file has its own cost.
+
+```sh
+bin/lodestar bench workloads/memory.yaml --rate 250000 --keys 4000000 --warmup 60s --duration 2m --set wal.retained-size=1GiB
+```
+
+The runs are in order, on a 32-core AMD EPYC VM that ran nothing else. None had a violation, and at most 0.1% of the CPU time was stolen.
+
+| Commit | Server CPU per write, µs | Write p99, ms | Lookup p99, ms | Delivery p99, ms | Limits |
+|---|---|---|---|---|---|
+| `4e0750cc` | 25.5 | 20 | 1.9 | 66 | Missed in one minute |
+| `ff34648f` | 25.3 | 22 | 2.0 | 66 | Missed in both |
+| `4e0750cc` | 24.4 | 34 | 1.9 | 73 | Missed in both |
+| `ff34648f` | 24.8 | 60 | 1.8 | 105 | Missed in one, with a write p99 of 235 ms |
+| `4e0750cc` | 23.2 | 18 | 1.6 | 62 | Met |
+| `ff34648f` | 23.7 | 17 | 1.6 | 62 | Met |
+
+The median CPU time rose by 1.7%, within the range of the earlier build. The cause of the slow minute is unknown. The runs had no compaction, no idempotency keys and no Flink job, so they do not measure those fixes.

@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the promise check run for minutes at a low rate. Neither shows a slow leak, a full disk, or readers that never catch up.
-The soak runs one node's share of the fleet's load with a fault every 100 s. [Its settings and current figures](../docs/promise-check.md#soak) are in the docs.
+The soak runs one node's share of the fleet's load with a fault every 100 s. [The current figures](../docs/promise-check.md#soak) are in the docs.
 
 | Attempt | Commit | Outcome |
 |---|---|---|
@@ -13,6 +13,7 @@ The soak runs one node's share of the fleet's load with a fault every 100 s. [It
 | 4 | `f3d1b5b` | Started on larger disks. Its result was not collected. |
 | 5 | `32069d1` | Passed |
 | 6 | `7b0a071` | Passed, with two episodes of congestion |
+| 7 | `e167cce` | Passed, on one machine at 100,000 writes/s |
 
 ## The first two soaks
 
@@ -65,6 +66,35 @@ a second for about a minute, while it sent 75 to 150 MB/s. Its readers fell up t
 of steal time then, the other servers retransmitted little, and it later sent 288 MB/s with at most 44 retransmissions a second and 0.3 cores of steal time. The twelve later
 faults caused no such episode. Against that, the same server of the fifth soak had up to 2.2 cores of steal time at those moments and no congestion, and the two commits
 were not compared on the same machines. [The suspension of streams](hot-buckets.md) never began, although this is the congestion that it is meant to relieve; it needs a hot bucket.
+
+## The sixth soak's settings and figures
+
+Commit `7b0a071` passed 30 minutes at 75,000 writes/s, 15,000 lookups/s and 36 live readers: no violation, no failed request, and `audit` found no difference.
+
+```sh
+bin/lodestar bench workloads/soak.yaml --server SERVERS --warmup 45s --processes 3 --listen HOST:7399 --report soak.json
+```
+
+It ran on virtual machines with shared hosts and a tunneled network: 3 servers of 8 cores with a 12 GiB heap and 24 GB of free disk, 3 generators of 4 cores and
+one MinIO server. The settings were `wal.retained-size=3GiB`, `stream.compression=zstd`, `history.plan-lifetime=1m`,
+`history.base-min-changes=50000` and `history.compaction-interval=2m`. About every 100 s, 17 times in all, a server was killed, stopped, paused, rebooted, wiped,
+restored or cut off from the others, for 10 to 30 s.
+
+| Highest value on any server | Minutes 0 to 10 | 10 to 20 | 20 to 30 |
+|---|---|---|---|
+| Heap after a collection, GiB | 5.9 | 6.2 | 6.3 |
+| Resident memory, GiB | 13.0 | 13.0 | 13.0 |
+| Threads | 132 | 130 | 125 |
+| Descriptors | 595 | 781 | 798 |
+| WAL, GiB | 3.6 | 4.0 | 4.0 |
+| Index on disk, GiB | 3.6 | 5.0 | 5.3 |
+| History lag, s | 62 | 67 | 60 |
+
+Faults restart the servers, and the oldest process lived 21 minutes. Its heap grew for ten minutes while the index's cache filled, and then stayed between 5.7 and 6.2 GiB.
+Descriptors step up with the index's first merges.
+
+Latency is no criterion of the soak. The write p99 was 295 ms and the delivery p99 21 s, because one server's link was congested twice for about a minute
+after a fault. Requests then stalled for up to 8.8 s, and readers fell up to 35 s behind. In the other 26 minutes, each minute's write p99 was 34 to 150 ms.
 
 ## Do the index's descriptors grow without bound?
 

@@ -1,6 +1,6 @@
 # The reference workload for 30 minutes, at one node's share of the fleet's load. Run it with
 # --server, inject faults from outside, and watch the nodes' metrics for growth. A short retention
-# bounds the blob store; docs/promise-check.md has the server settings that go with it.
+# bounds the blob store; journal/soak.md has the server settings that go with it.
 extends: memory.yaml
 name: soak
 duration: 30m

@@ -46,6 +46,17 @@ class BackupRunbookIT {
         .containsExactly("000000000010");
   }
 
+  /** An upload's temporary file would fail the copy when it is renamed. */
+  @Test
+  void uploadInProgressIsNotCopied() throws Exception {
+    writeObjects("", "changelog/file.parquet", "changelog/next.parquet.1234.tmp");
+
+    runBackup();
+
+    assertThat(directory.resolve("backup/tables/a/changelog").toFile().list())
+        .containsExactly("file.parquet");
+  }
+
   private void writeObjects(String content, String... names) throws IOException {
     for (String name : names) {
       Path file = directory.resolve("store/tables/a/" + name);

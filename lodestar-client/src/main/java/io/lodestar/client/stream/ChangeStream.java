@@ -30,7 +30,10 @@ public interface ChangeStream extends AutoCloseable {
   /** Returns the next change, or null if none arrived within {@code timeout} or none is left. */
   @Nullable Change nextChange(Duration timeout);
 
-  /** Passes each change to {@code action}, until the stream is finished or closed. */
+  /**
+   * Passes each change to {@code action}, until the stream is finished or closed. The positions
+   * already include that change, so do not save or commit them after {@code action} has thrown.
+   */
   void forEachChange(Consumer<Change> action);
 
   /** Returns whether every change up to the end was returned, or the stream was closed. */
