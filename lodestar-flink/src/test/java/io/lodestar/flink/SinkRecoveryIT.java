@@ -294,6 +294,7 @@ class SinkRecoveryIT {
     JobID job = failOverBoundedJob(query);
 
     assertThat(flink.waitForFailure(job)).contains("cannot be reverted");
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 40, 1));
   }
 
   @Test
@@ -306,6 +307,7 @@ class SinkRecoveryIT {
                 .formatted(testIndex));
 
     assertThat(flink.waitForFailure(job)).contains("cannot be reverted");
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 40, 1));
   }
 
   @Test
@@ -347,6 +349,7 @@ class SinkRecoveryIT {
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(flink.waitForFailure(startJoin("", createResumeSettings(savepoint, 2))))
           .contains("evicted the record of those rows");
+      assertThat(cluster.scanRows(sink)).isEqualTo(createRows(1, 20, 2));
     }
   }
 

@@ -120,10 +120,12 @@ class UnsafeOptionsIT {
   void queryThatDependsOnMetadataFailsAtFirstRetraction(String query) {
     JobID job = startJob(query + " ON CONFLICT DO DEDUPLICATE");
     waitForSinkRow(1);
+    Set<Row> rows = cluster.scanRows(sink.getInfo().name());
 
     orders.deleteRow(Row.of("id", 1));
 
     assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+    assertThat(cluster.scanRows(sink.getInfo().name())).isEqualTo(rows);
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.functions.FlatMapFunction;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -27,7 +28,9 @@ final class BatchOracle {
   }
 
   void createView(String name, ModelTable model) {
-    List<Column> columns = model.getSchema().getColumns();
+    List<Column> columns =
+        Stream.concat(model.getSchema().getColumns().stream(), Stream.of(ModelTable.OFFSET))
+            .toList();
     var rowType =
         DataTypes.ROW(
             columns.stream()
@@ -39,6 +42,10 @@ final class BatchOracle {
         (unused, output) -> rows.forEach(output::collect);
     tables.createTemporaryView(
         name, streams.fromData(0).flatMap(emitter, ExternalTypeInfo.of(rowType.notNull())));
+  }
+
+  void executeSql(String sql) {
+    tables.executeSql(sql);
   }
 
   List<Row> runQuery(String sql) throws Exception {

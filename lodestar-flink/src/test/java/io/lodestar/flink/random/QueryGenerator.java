@@ -6,6 +6,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.TypeMapping;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -14,18 +15,21 @@ final class QueryGenerator {
   /**
    * A query whose result is unique in {@code key}.
    *
-   * @param batchSql has a regular join where {@code streamingSql} has a lookup join
+   * @param batchSql has a regular join where {@code streamingSql} has a lookup join, and no windows
    * @param isShuffled whether it has a regular join or an aggregate
    */
   record Query(String streamingSql, String batchSql, List<String> key, boolean isShuffled) {
     boolean hasLookupJoin() {
-      return !streamingSql.equals(batchSql);
+      return streamingSql.contains(LOOKUP_CLAUSE);
     }
   }
 
   private static final String LOOKUP_CLAUSE = " FOR SYSTEM_TIME AS OF a.now";
 
+  private static final String WINDOW_CLAUSE = ", TUMBLE(event_time, INTERVAL '5' SECOND)";
+
   private final RandomData data;
+  private final Set<Variant> variants;
   private final Schema left;
   private final Schema right;
   private final List<Column> inputColumns;
@@ -34,12 +38,23 @@ final class QueryGenerator {
   private final List<Column> inputKey;
 
   /** {@code left} must have a column of each type in the primary key of {@code right}. */
-  QueryGenerator(RandomData data, Schema left, Schema right) {
+  QueryGenerator(RandomData data, Schema left, Schema right, Set<Variant> variants) {
+    this.variants = variants;
     this.data = data;
     this.left = left;
     this.right = right;
     inputColumns = new ArrayList<>(left.getColumns());
     inputKey = new ArrayList<>(getKeyColumns(left));
+    if (variants.contains(Variant.COMPUTED_COLUMN)) {
+      inputColumns.add(new Column("computed", left.getColumn(0).type(), true));
+    }
+  }
+
+  /** Returns the expression of the left table's column {@code computed}. */
+  static String drawComputedColumn(RandomData data, Schema left) {
+    String predicate =
+        new QueryGenerator(data, left, left, Set.of()).drawPredicate(left.getColumns());
+    return "CASE WHEN %s THEN %s END".formatted(predicate, left.getColumn(0).name());
   }
 
   static List<Column> getKeyColumns(Schema schema) {
@@ -49,16 +64,26 @@ final class QueryGenerator {
   }
 
   Query generateQuery() {
-    boolean hasJoin = data.drawChance(0.7);
+    boolean hasWindows = variants.contains(Variant.WINDOWS);
+    boolean hasJoin = !hasWindows && data.drawChance(0.7);
     boolean isLookup = data.drawChance(0.5);
     String from = "a" + (hasJoin ? drawJoin(isLookup) : "");
     List<String> filters =
         new ArrayList<>(List.of(data.drawChance(0.4) ? drawPredicate(inputColumns) : "TRUE"));
-    boolean isAggregate = inputKey.isEmpty() || data.drawChance(0.35);
+    boolean isAggregate = hasWindows || inputKey.isEmpty() || data.drawChance(0.35);
     List<String> key =
         (isAggregate ? data.drawElements(inputColumns, data.drawCount(1, 2)) : inputKey)
             .stream().map(Column::name).toList();
     List<String> expressions = new ArrayList<>(key);
+    if (hasWindows) {
+      expressions.add("event_second / 5");
+      filters.add("event_second < " + ModelTable.FINAL_SECOND);
+    }
+    List<String> keyExpressions = List.copyOf(expressions);
+    if (variants.contains(Variant.METADATA_COLUMNS) && !isAggregate) {
+      expressions.add(ModelTable.OFFSET.name());
+      filters.add("change_offset / 2 >= " + data.drawCount(0, 20));
+    }
     for (Column column : data.drawElements(inputColumns, data.drawCount(0, 4))) {
       expressions.add(isAggregate ? drawAggregate(column) : drawScalar(column));
     }
@@ -67,7 +92,8 @@ final class QueryGenerator {
       key.forEach(column -> filters.add(column + " IS NOT NULL"));
       grouping =
           " GROUP BY "
-              + String.join(", ", key)
+              + String.join(", ", keyExpressions)
+              + (hasWindows ? WINDOW_CLAUSE : "")
               + data.drawElement(
                   List.of("", "", " HAVING COUNT(*) > 1", " HAVING MOD(COUNT(*), 2) = 1"));
     }
@@ -83,9 +109,10 @@ final class QueryGenerator {
             .formatted(selectList, from, String.join(" AND ", filters), grouping);
     return new Query(
         sql,
-        sql.replace(LOOKUP_CLAUSE, ""),
+        sql.replace(LOOKUP_CLAUSE, "").replace(WINDOW_CLAUSE, ""),
         data.drawElements(
-            IntStream.range(0, key.size()).mapToObj(index -> "c" + index).toList(), key.size()),
+            IntStream.range(0, keyExpressions.size()).mapToObj(index -> "c" + index).toList(),
+            keyExpressions.size()),
         isAggregate || (hasJoin && !isLookup));
   }
 

@@ -21,11 +21,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
+import org.apache.flink.util.function.BiFunctionWithException;
 
 /** One seed: two tables, a query, and a schedule of writes and faults. Timing is not seeded. */
-final class QueryRun {
+final class QueryRun implements AutoCloseable {
   private static final int FAULT_COUNT = 2;
   private static final int MAX_QUERY_ATTEMPTS = 20;
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(30);
@@ -33,6 +36,8 @@ final class QueryRun {
   private final TestCluster cluster;
   private final FlinkCluster flink;
   private final RandomData data;
+  private final Set<Variant> variants;
+  private final String computedColumn;
   private final ModelTable left;
   private final ModelTable right;
   private final Query query;
@@ -45,8 +50,10 @@ final class QueryRun {
   private final boolean isCheckpointed;
   private String conflictClause = "";
   private JobID job;
+  private PauseTask.Pause pause;
 
-  QueryRun(TestCluster cluster, FlinkCluster flink, long seed) {
+  QueryRun(TestCluster cluster, FlinkCluster flink, long seed, Set<Variant> variants) {
+    this.variants = variants;
     this.cluster = cluster;
     this.flink = flink;
     data = new RandomData(seed);
@@ -54,18 +61,32 @@ final class QueryRun {
     Schema leftSchema =
         data.drawSchema(
             "a", QueryGenerator.getKeyColumns(rightSchema).stream().map(Column::type).toList());
+    if (variants.contains(Variant.WINDOWS)) {
+      leftSchema = ModelTable.addEventTime(leftSchema);
+    }
+    computedColumn =
+        variants.contains(Variant.COMPUTED_COLUMN)
+            ? QueryGenerator.drawComputedColumn(data, leftSchema)
+            : "TRUE";
     left = new ModelTable(cluster.client, "left" + seed, leftSchema, data);
     right = new ModelTable(cluster.client, "right" + seed, rightSchema, data);
     sink = "sink" + seed;
-    declareTable("scanned_a", left.getName(), left.getSchema());
-    declarations.add("CREATE TEMPORARY VIEW a AS SELECT *, PROCTIME() now FROM scanned_a");
-    declareTable("b", right.getName(), right.getSchema());
+    declareTable("scanned_a", left.getName(), left.getSchema(), formatVirtualColumns());
+    declarations.add(
+        "CREATE TEMPORARY VIEW a AS SELECT *, PROCTIME() now FROM scanned_a"
+            + (variants.contains(Variant.PAUSED_TASK) ? " WHERE pause_task(a0)" : ""));
+    declareTable("b", right.getName(), right.getSchema(), "");
     query = drawQuery();
-    isCheckpointed = data.drawChance(0.8);
+    // Without progress markers or aligned checkpoints, a delete waits for the request timeout.
+    boolean hasWatermarks = variants.contains(Variant.WATERMARK);
+    // With unaligned checkpoints, one TaskManager cannot run a paused task and its replacement.
+    boolean allowsUnaligned = !hasWatermarks && !variants.contains(Variant.PAUSED_TASK);
+    isCheckpointed = hasWatermarks || data.drawChance(0.8);
     if (isCheckpointed) {
       settings.putAll(FlinkCluster.CHECKPOINTS);
       settings.put(
-          "execution.checkpointing.unaligned.enabled", String.valueOf(data.drawChance(0.3)));
+          "execution.checkpointing.unaligned.enabled",
+          String.valueOf(allowsUnaligned && data.drawChance(0.3)));
     }
     settings.put("pipeline.object-reuse", String.valueOf(data.drawChance(0.5)));
     settings.put("pipeline.operator-chaining.enabled", String.valueOf(data.drawChance(0.8)));
@@ -75,31 +96,106 @@ final class QueryRun {
   int checkQuery() throws Exception {
     left.writeRandomly(data.drawCount(0, 150));
     right.writeRandomly(150);
-    createSink();
+    createSink(sink, "sink");
     startJob(Map.of());
     for (int index = 0; index < FAULT_COUNT; index++) {
       writeSources();
       addColumns();
       writeSources();
-      injectFault();
+      if (index == 0 && variants.contains(Variant.OLDER_SAVEPOINT) && canReplay()) {
+        resumeOlderSavepoint();
+      } else {
+        injectFault();
+      }
+    }
+    if (variants.contains(Variant.PAUSED_TASK) && canReplay()) {
+      replacePausedTask();
     }
     writeSources();
-
-    List<Row> expected = computeExpectedRows();
-    boolean unused =
-        Polling.pollUntil(
-            CONVERGENCE_TIMEOUT, () -> cluster.scanRows(sink).equals(Set.copyOf(expected)));
+    if (variants.contains(Variant.WINDOWS)) {
+      left.writeFinalEvents();
+    }
+    List<Row> result = computeExpectedRows();
+    List<Row> expected = new ArrayList<>(result);
+    addedSinkColumns.forEach(column -> expected.replaceAll(row -> row.withValue(column, null)));
+    waitForSinkRows(expected);
+    if (!variants.isEmpty()) {
+      // A replay can pass through the final result, so it gets the time of a savepoint to go on.
+      flink.takeSavepoint(job);
+      waitForSinkRows(expected);
+    }
+    resumePausedTask();
     // Draining writes whatever the job still holds, which must not change the table.
     flink.stopWithSavepoint(job, true);
     assertThat(cluster.scanRows(sink)).containsExactlyInAnyOrderElementsOf(expected);
+    if (variants.contains(Variant.BATCH_RUN)) {
+      checkBoundedRun("batch", result);
+    }
+    if (variants.contains(Variant.BOUNDED_RUN)) {
+      checkBoundedRun("streaming", result);
+    }
     List.of(left.getName(), right.getName(), sink).forEach(cluster.client.getAdmin()::dropTable);
     return expected.size();
+  }
+
+  @Override
+  public void close() {
+    resumePausedTask();
+  }
+
+  private void resumePausedTask() {
+    if (pause != null) {
+      pause.resumeTask();
+    }
+  }
+
+  private void waitForSinkRows(List<Row> expected) {
+    boolean unused =
+        Polling.pollUntil(
+            CONVERGENCE_TIMEOUT, () -> cluster.scanRows(sink).equals(Set.copyOf(expected)));
+  }
+
+  private void checkBoundedRun(String runtimeMode, List<Row> expected) throws Exception {
+    events.add("run bounded in mode " + runtimeMode);
+    String table = sink + "_" + runtimeMode;
+    createSink(table, table);
+    declarations.replaceAll(
+        sql ->
+            sql.startsWith("CREATE TEMPORARY TABLE b ") && query.hasLookupJoin()
+                ? sql
+                : sql.replace("WITH ('connector'", "WITH ('scan.bounded' = 'true', 'connector'"));
+    // Flink 2.3 cannot plan these windows in a batch job.
+    boolean omitsWindows = runtimeMode.equals("batch") && variants.contains(Variant.WINDOWS);
+    String sql = omitsWindows ? query.batchSql() : query.streamingSql();
+    var overrides = Map.of("execution.runtime-mode", runtimeMode, "restart-strategy.type", "none");
+    flink.waitUntilFinished(
+        submitInsert("INSERT INTO " + table + " " + sql, overrides, FlinkCluster::submitJob));
+    assertThat(cluster.scanRows(table)).containsExactlyInAnyOrderElementsOf(expected);
+    cluster.client.getAdmin().dropTable(table);
+  }
+
+  private String formatVirtualColumns() {
+    var columns = new StringBuilder();
+    if (variants.contains(Variant.COMPUTED_COLUMN)) {
+      columns.append("computed AS " + computedColumn + ", ");
+    }
+    if (variants.contains(Variant.METADATA_COLUMNS)) {
+      columns.append("change_offset BIGINT METADATA FROM 'offset' VIRTUAL, ");
+    }
+    if (variants.contains(Variant.WINDOWS)) {
+      columns.append(
+          "event_time AS TO_TIMESTAMP_LTZ(event_second, 0), WATERMARK FOR event_time AS event_time - INTERVAL '1' SECOND, ");
+    } else if (variants.contains(Variant.WATERMARK)) {
+      columns.append(
+          "changed_at TIMESTAMP_LTZ(3) METADATA FROM 'timestamp' VIRTUAL, WATERMARK FOR changed_at AS changed_at, ");
+    }
+    return columns.toString();
   }
 
   private Query drawQuery() {
     for (int attempt = 0; attempt < MAX_QUERY_ATTEMPTS; attempt++) {
       Query candidate =
-          new QueryGenerator(data, left.getSchema(), right.getSchema()).generateQuery();
+          new QueryGenerator(data, left.getSchema(), right.getSchema(), variants).generateQuery();
       try {
         // Contradictory predicates leave no scan, and the job would end at once.
         if (createEnvironment(Map.of())
@@ -121,13 +217,17 @@ final class QueryRun {
     String message = "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported";
     assertThat(failure).hasStackTraceContaining(message);
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+    environment.createTemporarySystemFunction("pause_task", PauseTask.class);
     declarations.forEach(
-        sql -> environment.executeSql(sql.replaceAll("'lodestar'.*", "'datagen')")));
+        sql ->
+            environment.executeSql(
+                sql.replaceAll("'lodestar'.*", "'datagen')")
+                    .replaceAll(" METADATA FROM '\\w+' VIRTUAL", "")));
     assertThatThrownBy(() -> environment.explainSql(candidate.batchSql()))
         .hasStackTraceContaining(message);
   }
 
-  private void createSink() {
+  private void createSink(String name, String alias) {
     List<Column> columns =
         createEnvironment(Map.of())
             .sqlQuery(query.streamingSql())
@@ -140,18 +240,23 @@ final class QueryRun {
                         column.getName(), column.getDataType().nullable().getLogicalType()))
             .toList();
     var schema = new Schema(columns, query.key(), query.key());
-    cluster.client.createTable(TableSpec.of(sink, schema).withBucketCount(data.drawCount(1, 4)));
-    declareTable("sink", sink, schema);
+    cluster.client.createTable(TableSpec.of(name, schema).withBucketCount(data.drawCount(1, 4)));
+    declareTable(
+        alias,
+        name,
+        schema,
+        variants.contains(Variant.COMPUTED_COLUMN) ? "computed AS c0 IS NULL, " : "");
   }
 
-  private void declareTable(String alias, String name, Schema schema) {
+  private void declareTable(String alias, String name, Schema schema, String virtualColumns) {
     declarations.add(
         "CREATE TEMPORARY TABLE %s (%s, PRIMARY KEY (%s) NOT ENFORCED) WITH ('connector' = 'lodestar', 'table' = '%s', 'servers' = '%s')"
             .formatted(
                 alias,
-                schema.getColumns().stream()
-                    .map(column -> column.name() + " " + TypeMapping.toFlinkType(column))
-                    .collect(Collectors.joining(", ")),
+                virtualColumns
+                    + schema.getColumns().stream()
+                        .map(column -> column.name() + " " + TypeMapping.toFlinkType(column))
+                        .collect(Collectors.joining(", ")),
                 String.join(", ", schema.getPrimaryKey()),
                 name,
                 cluster.processes.getServers()));
@@ -161,26 +266,52 @@ final class QueryRun {
     Map<String, String> merged = new HashMap<>(settings);
     merged.putAll(overrides);
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(merged));
+    environment.createTemporarySystemFunction("pause_task", PauseTask.class);
     declarations.forEach(environment::executeSql);
     return environment;
   }
 
-  private void startJob(Map<String, String> overrides) {
+  private void startJob(Map<String, String> overrides) throws Exception {
     settings.put("parallelism.default", String.valueOf(data.drawCount(1, 3)));
-    TableEnvironment environment = createEnvironment(overrides);
     String statement =
         "INSERT INTO sink "
             + (addedSinkColumns.isEmpty() ? "" : "/*+ OPTIONS('sink.delete-mode' = 'row') */ ")
             + query.streamingSql();
+    job =
+        submitInsert(
+            statement,
+            overrides,
+            variants.contains(Variant.AUTOMATIC_MODE)
+                ? QueryRun::submitInAutomaticMode
+                : FlinkCluster::submitJob);
+    flink.waitUntilRunning(job);
+  }
+
+  private JobID submitInsert(
+      String statement,
+      Map<String, String> overrides,
+      BiFunctionWithException<TableEnvironment, String, JobID, Exception> submitter)
+      throws Exception {
     try {
-      job = FlinkCluster.submitJob(environment, statement + conflictClause);
+      return submitter.apply(createEnvironment(overrides), statement);
     } catch (ValidationException e) {
       // The planner demands the clause if it cannot derive that the key is unique.
       assertThat(e).hasMessageContaining("ON CONFLICT");
       conflictClause = " ON CONFLICT DO DEDUPLICATE";
-      job = FlinkCluster.submitJob(environment, statement + conflictClause);
+      return submitter.apply(createEnvironment(overrides), statement + conflictClause);
     }
-    flink.waitUntilRunning(job);
+  }
+
+  /** SQL has no automatic mode, but a DataStream job that includes the statement has. */
+  private static JobID submitInAutomaticMode(TableEnvironment environment, String statement)
+      throws Exception {
+    var tables = (StreamTableEnvironmentImpl) environment;
+    tables.createStatementSet().addInsertSql(statement).attachAsDataStream();
+    return tables
+        .execEnv()
+        .setRuntimeMode(RuntimeExecutionMode.AUTOMATIC)
+        .executeAsync()
+        .getJobID();
   }
 
   /** A lookup join equals a regular one only if the looked-up rows never change. */
@@ -207,8 +338,32 @@ final class QueryRun {
   }
 
   /** Without checkpoints, only a query that maps each row on its own repeats its output. */
+  private boolean canReplay() {
+    return isCheckpointed || !query.isShuffled();
+  }
+
+  private void resumeOlderSavepoint() throws Exception {
+    events.add("resume an older savepoint");
+    String savepoint = flink.takeSavepoint(job);
+    writeSources();
+    flink.stopWithSavepoint(job, false);
+    writeSources();
+    startJob(Map.of("execution.state-recovery.path", savepoint));
+  }
+
+  /** Another filter can drop every row before it reaches the pause. */
+  private void replacePausedTask() throws Exception {
+    pause = PauseTask.startPause();
+    writeSources();
+    boolean unused = Polling.pollUntil(Duration.ofSeconds(2), pause::hasStarted);
+    if (pause.replaceTask()) {
+      events.add("replace a paused task");
+      flink.waitUntilRunning(job);
+    }
+  }
+
   private void injectFault() throws Exception {
-    if ((isCheckpointed || !query.isShuffled()) && data.drawChance(0.7)) {
+    if (canReplay() && data.drawChance(0.7)) {
       events.add("fail over");
       flink.failOver();
       flink.waitUntilRunning(job);
@@ -222,14 +377,21 @@ final class QueryRun {
 
   private List<Row> computeExpectedRows() throws Exception {
     var oracle = new BatchOracle(flink.getSettings(Map.of("restart-strategy.type", "none")));
-    oracle.createView("a", left);
-    oracle.createView("b", right);
+    oracle.createView("scanned_a", left);
+    oracle.executeSql(
+        "CREATE TEMPORARY VIEW a AS SELECT *, %s computed FROM scanned_a"
+            .formatted(computedColumn));
+    oracle.createView("scanned_b", right);
+    oracle.executeSql(
+        "CREATE TEMPORARY VIEW b AS SELECT %s FROM scanned_b"
+            .formatted(
+                right.getSchema().getColumns().stream()
+                    .map(Column::name)
+                    .collect(Collectors.joining(", "))));
     for (Query skipped : queriesWithoutScan) {
       assertThat(oracle.runQuery(skipped.batchSql())).as(skipped.batchSql()).isEmpty();
     }
-    List<Row> rows = oracle.runQuery(query.batchSql());
-    addedSinkColumns.forEach(column -> rows.replaceAll(row -> row.withValue(column, null)));
-    return rows;
+    return oracle.runQuery(query.batchSql());
   }
 
   @Override
@@ -239,6 +401,7 @@ final class QueryRun {
         String.join("\n", declarations),
         query.streamingSql() + conflictClause,
         settings.toString(),
+        variants.toString(),
         events.toString());
   }
 }

@@ -3,6 +3,8 @@ package io.lodestar.flink.random;
 import io.lodestar.flink.FlinkCluster;
 import io.lodestar.flink.TestCluster;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -12,8 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs generated queries as streaming jobs from Lodestar into Lodestar, with failovers, rescaling
- * and added columns. {@code -Dflink.firstSeed} and {@code -Dflink.seedCount} select the seeds.
+ * Runs generated queries as streaming jobs from Lodestar into Lodestar, with failovers, rescaling,
+ * added columns and each {@link Variant}. {@code -Dflink.firstSeed} and {@code -Dflink.seedCount}
+ * select the seeds.
  */
 @Timeout(600)
 class RandomQueryIT {
@@ -31,14 +34,20 @@ class RandomQueryIT {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("flink.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("flink.seedCount", 12));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("flink.seedCount", 20));
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void sinkTableEqualsBatchResult(long seed, @TempDir Path directory) throws Exception {
-    try (var flink = new FlinkCluster(directory)) {
-      var run = new QueryRun(cluster, flink, seed);
+    Set<Variant> variants = Variant.drawVariants(seed);
+    try (var flink =
+            new FlinkCluster(
+                directory,
+                variants.contains(Variant.ADAPTIVE_SCHEDULER)
+                    ? FlinkCluster.ADAPTIVE_SCHEDULER
+                    : Map.of());
+        var run = new QueryRun(cluster, flink, seed, variants)) {
       try {
         System.out.printf("Seed %d passed with %d rows:%n%s%n", seed, run.checkQuery(), run);
       } catch (Exception | AssertionError e) {
