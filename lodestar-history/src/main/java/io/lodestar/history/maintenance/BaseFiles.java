@@ -65,24 +65,34 @@ final class BaseFiles {
 
   /**
    * Writes the rows of {@code base} to {@code target} again, from an older base and the changelog.
+   * Those of the earliest base are read from its own files, whose damage may be in a part that
+   * scans skip.
    *
-   * @throws LostBaseException with {@code damage} as its cause, if those changes have expired
+   * @throws LostBaseException if those changes have expired, and the rows are unreadable
    */
   static List<Base.BaseFile> recomputeFiles(
       RangeIndex source, Base base, IOException damage, TableStore target, ObjectNames names)
       throws IOException {
-    if (base.endOffset() <= source.getHead().earliestOffsets()[base.bucket()]) {
+    long earliestOffset = source.getHead().earliestOffsets()[base.bucket()];
+    if (base.endOffset() < earliestOffset) {
       throw new LostBaseException(damage);
     }
+    Schema schema = source.getHead().table().schema();
+    boolean isEarliest = base.endOffset() == earliestOffset;
+    if (isEarliest) {
+      // A failed repair is repeated, and each attempt would leave a partial file.
+      try (RowCursor rows = source.openRows(schema, base.bucket(), earliestOffset)) {
+        while (rows.next()) {}
+      }
+    }
     long fileBytes = base.files().size() > 1 ? base.files().getFirst().length() : Long.MAX_VALUE;
-    try (RowCursor rows = source.recomputeRows(base)) {
+    try (RowCursor rows =
+        isEarliest
+            ? source.openRows(schema, base.bucket(), earliestOffset)
+            : source.recomputeRows(base)) {
       List<Base.BaseFile> files =
           writeFiles(
-              source.getHead().table().schema(),
-              base.bucket(),
-              base.endOffset(),
-              rows,
-              new Output(target, names, fileBytes));
+              schema, base.bucket(), base.endOffset(), rows, new Output(target, names, fileBytes));
       long rowCount = files.stream().mapToLong(Base.BaseFile::rowCount).sum();
       checkState(
           rowCount == base.countRows(),

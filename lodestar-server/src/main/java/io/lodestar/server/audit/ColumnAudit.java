@@ -7,6 +7,8 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.SegmentIndex;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
@@ -28,7 +30,7 @@ record ColumnAudit(HistoryReader reader, TableInfo table, int bucket) {
   long verifyChangelogFiles(long startOffset, long endOffset) throws IOException {
     RangeIndex index = reader.openIndex(table);
     TableStore store = index.getStore();
-    long offset = Math.clamp(index.getHead().earliestOffsets()[bucket], startOffset, endOffset);
+    long offset = Math.clamp(findFirstStoredOffset(index), startOffset, endOffset);
     List<SegmentIndex.Entry> entries =
         index.findEntries(new OffsetRange(bucket, offset, endOffset), MAX_FILE_COUNT);
     for (SegmentIndex.Entry entry : entries) {
@@ -54,7 +56,9 @@ record ColumnAudit(HistoryReader reader, TableInfo table, int bucket) {
     return entries.isEmpty() ? endOffset : offset;
   }
 
-  /** Has the damaged bases recomputed. They do not fail the audit, as in its scans. */
+  /**
+   * Has the damaged bases repaired. Only the earliest fails the audit, since no replay replaces it.
+   */
   Empty verifyBases() throws IOException {
     RangeIndex index = reader.openIndex(table);
     TableStore store = index.getStore();
@@ -64,8 +68,11 @@ record ColumnAudit(HistoryReader reader, TableInfo table, int bucket) {
         for (FileSlice slice : store.getSlices(bucket, base.files())) {
           FileVerifier.verifyFile(store.createOpener(), slice);
         }
-      } catch (UnreadableFileException _) {
+      } catch (UnreadableFileException e) {
         store.reportUnreadableBases(ImmutableSortedMap.of(bucket, base.endOffset()));
+        if (base.equals(reader.openIndex(table).findEarliestBase(bucket))) {
+          throw e;
+        }
       }
     }
     return Empty.INSTANCE;
@@ -74,7 +81,22 @@ record ColumnAudit(HistoryReader reader, TableInfo table, int bucket) {
   /** Returns false if compaction, a repair or retention has removed the file of {@code entry}. */
   private boolean isCurrent(SegmentIndex.Entry entry, long offset) {
     RangeIndex index = reader.openIndex(table);
-    return index.getHead().earliestOffsets()[bucket] <= offset
+    return findFirstStoredOffset(index) <= offset
         && index.findEntries(new OffsetRange(bucket, offset, offset + 1), 1).contains(entry);
+  }
+
+  /**
+   * Expired changes stay until their segment is removed, and restores and compactions copy them.
+   */
+  private long findFirstStoredOffset(RangeIndex index) {
+    Head head = index.getHead();
+    if (head.earliestOffsets()[bucket] == 0 || head.segments().isEmpty()) {
+      return head.earliestOffsets()[bucket];
+    }
+    Segment oldest = head.segments().getFirst();
+    List<SegmentIndex.Entry> entries = index.getStore().readIndex(oldest).getEntries(bucket);
+    return entries.isEmpty()
+        ? index.getStore().readFrontier(oldest).offsets()[bucket]
+        : entries.getFirst().range().startOffset();
   }
 }
