@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a cluster's blob store from an empty mount point or a mistyped prefix. Thread-safe and
@@ -14,18 +17,27 @@ import org.jspecify.annotations.Nullable;
  * <p>A controller leader first writes a <em>claim</em>, named by a random store id. Once the
  * controller has chosen that id, the leader writes the <em>identity</em>, which holds it. A store
  * is the cluster's only if it has both, so an identity that was written to another volume is void.
+ * A committed {@link StoreGeneration} proves the store without them, since no other store gets one.
  */
 public final class StoreIdentity {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreIdentity.class);
+
   private final BlobStore blobs;
   private final UUID clusterId;
   private final StoreGenerations generations;
   private volatile @Nullable UUID verifiedStoreId;
+  private volatile boolean isVerified;
 
   /** {@code blobs} must not be a result of {@link BlobStore#requireIdentity}. */
   public StoreIdentity(BlobStore blobs, UUID clusterId) {
+    this(blobs, clusterId, new StoreGenerations(blobs, clusterId));
+  }
+
+  /** Shares {@code generations}, which know the one that the controller has committed. */
+  public StoreIdentity(BlobStore blobs, UUID clusterId, StoreGenerations generations) {
     this.blobs = blobs;
     this.clusterId = clusterId;
-    generations = new StoreGenerations(blobs, clusterId);
+    this.generations = generations;
   }
 
   StoreGenerations getGenerations() {
@@ -36,13 +48,30 @@ public final class StoreIdentity {
     blobs.write(getClaimName(storeId), new byte[0]);
   }
 
-  /** Writes the identity, or throws {@link UncheckedIOException} if the store lacks the claim. */
+  /**
+   * Writes the identity, and the claim if the store has lost it. Throws {@link
+   * UncheckedIOException} if the store has neither the claim nor the committed generation.
+   */
   public void confirmClaim(UUID storeId) {
-    checkClaim(storeId);
+    if (!blobs.exists(getClaimName(storeId))) {
+      rewriteClaim(storeId);
+    }
     if (!storeId.equals(findStoreId())) {
       blobs.write(getIdentityName(), storeId.toString().getBytes(UTF_8));
       verifyStore();
     }
+  }
+
+  private void rewriteClaim(UUID storeId) {
+    if (generations.hasKnownGeneration()) {
+      LOG.warn("Repairing {}", blobs.getLocation(getClaimName(storeId)));
+      writeClaim(storeId);
+      if (!generations.hasKnownGeneration()) {
+        // The volume was replaced before the write.
+        blobs.delete(List.of(getClaimName(storeId)));
+      }
+    }
+    checkClaim(storeId);
   }
 
   /** Returns the id in the identity, or null if the identity or its claim is missing or damaged. */
@@ -58,23 +87,25 @@ public final class StoreIdentity {
 
   /** Returns whether the last {@link #verifyStore} that got a response found the identity. */
   boolean isVerified() {
-    return verifiedStoreId != null;
+    return isVerified;
   }
 
   /** Throws unless the store is the cluster's, and current. It normally makes one request. */
   void verifyStore() {
-    UUID storeId = verifiedStoreId;
-    if (storeId != null && generations.hasKnownGeneration()) {
+    if (generations.hasKnownGeneration()) {
+      isVerified = true;
       return;
     }
+    UUID storeId = verifiedStoreId;
     if (storeId == null) {
       storeId = findStoreId();
     } else if (!blobs.exists(getClaimName(storeId))) {
       storeId = null;
     }
     verifiedStoreId = storeId;
+    isVerified = storeId != null;
     if (storeId == null) {
-      throw newWrongStoreException();
+      throw newWrongStoreException("the identity in clusters/" + clusterId);
     }
     generations.verifyStore();
   }
@@ -82,14 +113,14 @@ public final class StoreIdentity {
   /** Throws {@link UncheckedIOException} if the store lacks the claim of {@code storeId}. */
   public void checkClaim(UUID storeId) {
     if (!blobs.exists(getClaimName(storeId))) {
-      throw newWrongStoreException();
+      throw newWrongStoreException(getClaimName(storeId));
     }
   }
 
-  private UncheckedIOException newWrongStoreException() {
+  private UncheckedIOException newWrongStoreException(String missingObject) {
     String message =
-        "%s is not the blob store of this cluster: it lacks the identity in clusters/%s; check blob.location and that its volume is mounted"
-            .formatted(blobs, clusterId);
+        "%s is not the blob store of this cluster: it lacks %s; check blob.location and that its volume is mounted"
+            .formatted(blobs, missingObject);
     return new UncheckedIOException(message, new IOException(message));
   }
 

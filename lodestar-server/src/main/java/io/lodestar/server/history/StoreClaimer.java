@@ -29,7 +29,11 @@ final class StoreClaimer {
   /** Completes once this node's store has the identity, and fails if it cannot get it now. */
   CompletableFuture<Empty> claimStore() {
     if (attempt == null || attempt.isCompletedExceptionally()) {
-      var identity = new StoreIdentity(blobs, context.getController().getMetadata().clusterId());
+      var identity =
+          new StoreIdentity(
+              blobs,
+              context.getController().getMetadata().clusterId(),
+              context.getService().getReader().getStore().getBlobStore().getGenerations());
       attempt = chooseStore(identity).thenCompose(_ -> confirmClaim(identity));
     }
     return attempt;

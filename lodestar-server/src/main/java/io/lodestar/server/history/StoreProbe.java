@@ -37,7 +37,7 @@ public final class StoreProbe {
     executor = node.environment().newBlockingExecutor("history-probe", 1);
     this.uncheckedBlobs = uncheckedBlobs;
     this.blobs = blobs;
-    identity = new StoreIdentity(uncheckedBlobs, clusterId);
+    identity = new StoreIdentity(uncheckedBlobs, clusterId, blobs.getGenerations());
     objectName = "clusters/" + clusterId + "/probes/" + node.self().id();
   }
 

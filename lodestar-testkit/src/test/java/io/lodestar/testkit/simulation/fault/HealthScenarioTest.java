@@ -93,6 +93,26 @@ class HealthScenarioTest {
     scenario.waitForStatusText("restore --tiered-only");
   }
 
+  /** The runbook waits for a healthy status or the advice, which follows readiness by seconds. */
+  @Test
+  void lostSoleReplicaHasWarningUntilItsAdvice() {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 1));
+    scenario.stopLoad();
+    SimulatedNode node = scenario.awaitLeader();
+    node.replaceDisk(new MemoryDisk());
+    node.start();
+    cluster.pollUntil("the replica is open", () -> node.findReplica(scenario.groupId).isPresent());
+
+    cluster.pollUntil(
+        "the status has the advice",
+        () -> {
+          var status = scenario.fetchStatus();
+          assertThat(status.problems()).isNotEmpty();
+          return status.advice().toString().contains("has lost the only replica");
+        });
+  }
+
   @Test
   void intactSoleReplicaIsNotReportedAsLost() throws IOException {
     var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());

@@ -21,6 +21,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +124,35 @@ class WrongBlobStoreScenarioTest {
     assertThat(replica.getTerm()).isEqualTo(expectedTerm);
     cluster.getBlobs().getObjects().putAll(registrations);
     cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    scenario.verify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[-0-9a-f]{36}", "identity-v1", "[^/]+"})
+  void lostClaimOrIdentityCausesNoOutage(String namePattern) {
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 3));
+    scenario.runMillis(2000);
+    scenario.stopLoad();
+    Map<String, byte[]> objects = cluster.getBlobs().getObjects();
+    List<String> lostLocations =
+        objects.keySet().stream()
+            .filter(location -> location.matches(".*/clusters/[-0-9a-f]{36}/" + namePattern))
+            .toList();
+    assertThat(lostLocations).isNotEmpty();
+    lostLocations.forEach(objects::remove);
+
+    SimulatedNode follower = cluster.getNode(getControllerLeader().getId() % 3 + 1);
+    follower.kill();
+    follower.start();
+    scenario.runMillis(20_000);
+    assertThat(scenario.fetchStatus().problems()).isEmpty();
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runMillis(20_000);
+    assertThat(scenario.fetchStatus().problems()).isEmpty();
+    assertThat(objects.keySet()).containsAll(lostLocations);
+    scenario.workload.writeToEveryBucket();
     scenario.verify();
   }
 
