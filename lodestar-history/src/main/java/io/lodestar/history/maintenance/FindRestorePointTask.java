@@ -58,7 +58,8 @@ public record FindRestorePointTask(
   public Result run(HistoryReader reader, long seed) throws IOException {
     Commit commit = findSource(reader);
     TableInfo table = commit.head().table();
-    var index = new RangeIndex(reader.getStore().getTable(table.uuid()), commit.head());
+    RangeIndex index =
+        RestoreSourceStore.openIndex(reader.getStore().getTable(table.uuid()), commit.head());
     long[] endOffsets = new long[table.bucketCount()];
     for (int bucket = 0; bucket < endOffsets.length; bucket++) {
       if (minEndOffsets == null && maxTimestamp != Long.MAX_VALUE) {

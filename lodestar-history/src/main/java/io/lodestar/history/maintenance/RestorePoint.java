@@ -30,6 +30,6 @@ public record RestorePoint(
 
   public RangeIndex openIndex(HistoryStore store) {
     TableStore source = store.getTable(table.uuid());
-    return new RangeIndex(source, source.readHead(head));
+    return RestoreSourceStore.openIndex(source, source.readHead(head));
   }
 }

@@ -5,7 +5,6 @@ import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
-import io.lodestar.history.plan.RangeIndex;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -28,7 +27,7 @@ public record TruncateTask(
         () ->
             new Result(
                 ChangelogFileWriter.copyRanges(
-                    new RangeIndex(source, source.readHead(sourceHead)),
+                    RestoreSourceStore.openIndex(source, source.readHead(sourceHead)),
                     ranges,
                     target,
                     new ObjectNames(0, seed),

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * Reads and writes the objects in one table's directory, by relative name. Thread-safe and
  * blocking. Objects are immutable, so cached ones never go stale.
  */
-public final class TableStore {
+public class TableStore {
   /** A decoded object and its approximate size in memory. */
   record CachedObject(Object value, int memoryBytes) {}
 
@@ -68,6 +68,11 @@ public final class TableStore {
     this.blobs = blobs;
     this.cache = cache;
     directory = TABLE_DIRECTORY + "/" + tableUuid;
+  }
+
+  /** Shares the blob store, the cache and the listener of {@code original}. */
+  protected TableStore(TableStore original) {
+    this(original.blobs, original.cache, original.tableUuid, original.damageListener);
   }
 
   /** Returns this store with an empty cache of its own, which holds up to {@code cacheBytes}. */

@@ -1,5 +1,6 @@
 package io.lodestar.history.restore;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -83,6 +84,11 @@ public final class HistoryLinker {
 
   /** Returns the commit that follows {@code head}. */
   public RestoreStep planStep(Head head) {
+    // An earlier attempt may have read a base page that has since been lost or replaced.
+    checkArgument(
+        Arrays.equals(head.earliestOffsets(), earliestOffsets),
+        "the bases of table '%s' have changed during the restore; start it again",
+        point.table().name());
     int index = Math.toIntExact(head.sequence() - 1);
     if (index < 0) {
       return RestoreStep.of(new HistoryUpdate.AppendFiles(List.of()));

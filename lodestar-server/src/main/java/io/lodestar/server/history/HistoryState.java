@@ -11,6 +11,7 @@ import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.blob.StoreGeneration;
+import io.lodestar.history.metadata.Marker;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -103,7 +104,8 @@ final class HistoryState {
                       table.name(),
                       table.droppedAtMicros(),
                       retain.ageMicros(),
-                      table.changeCount()));
+                      table.changeCount(),
+                      table.head()));
       case HistoryCommand.RequestPurge request ->
           purges.addRequest(request.tableUuid(), request.name());
       case HistoryCommand.PurgeTable purge -> {
@@ -130,8 +132,15 @@ final class HistoryState {
       case HistoryCommand.RetainRestore retain -> {
         PendingRestore restore = restores.abort(retain.tableUuid());
         if (restore != null) {
+          PendingRestore.Progress progress = restore.progress();
           retainedTables.put(
-              restore.uuid(), new RetainedTable(restore.name(), retain.timeMicros(), null, 0));
+              restore.uuid(),
+              new RetainedTable(
+                  restore.name(),
+                  retain.timeMicros(),
+                  null,
+                  0,
+                  progress == null ? null : progress.head()));
         }
       }
       case HistoryCommand.FinishLoading finish -> restores.finishLoading(finish.tableUuid());
@@ -231,11 +240,15 @@ final class HistoryState {
     TableDrop drop = table.drop();
     if ((drop == null || !drop.fenced()) ? skippedVersions : !drop.purge()) {
       // After a forced recovery, the last commit in the log may never have been published.
-      long changeCount =
-          history == null || skippedVersions ? 0 : history.getPublished().countChanges();
+      Marker last = history == null || skippedVersions ? null : history.getPublished();
       retainedTables.put(
           info.uuid(),
-          new RetainedTable(info.name(), drop == null ? 0 : drop.timeMicros(), null, changeCount));
+          new RetainedTable(
+              info.name(),
+              drop == null ? 0 : drop.timeMicros(),
+              null,
+              last == null ? 0 : last.countChanges(),
+              last == null || last.sequence() == 0 ? null : last.head()));
     } else {
       droppedTables.put(info.uuid(), info.name());
     }

@@ -15,6 +15,7 @@ import io.lodestar.history.metadata.PartialHeads;
 import io.lodestar.history.metadata.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,15 @@ final class RestorableTables {
         context.getState().findStoreId() == null
             ? new HistoryStore(service.getUncheckedBlobStore(), 0)
             : service.getReader().getStore();
+    Map<UUID, RetainedTable> retainedTables = Map.copyOf(context.getState().getRetainedTables());
     return service
-        .readBlobStore(() -> readPage(store, request.cursor()))
+        .readBlobStore(() -> readPage(store, request.cursor(), retainedTables))
         .thenCompose(
             page -> context.getController().confirmLeadership().thenApply(_ -> addStates(page)));
   }
 
-  private static RestorablePage readPage(HistoryStore store, String cursor) {
+  private static RestorablePage readPage(
+      HistoryStore store, String cursor, Map<UUID, RetainedTable> retainedTables) {
     List<String> registrations =
         store.listRegistrations().stream()
             .filter(registration -> registration.compareTo(cursor) > 0)
@@ -55,6 +58,7 @@ final class RestorableTables {
       int separator = registration.indexOf('/');
       UUID uuid = UUID.fromString(registration.substring(separator + 1));
       String name = registration.substring(0, separator);
+      FinalMarkerRepairer.repairMarker(store, uuid, retainedTables.get(uuid));
       Head head;
       try {
         head =

@@ -16,11 +16,13 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.RestorePoint;
+import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.server.concurrent.Futures;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -322,15 +324,34 @@ final class TableRestorer {
 
   private CompletableFuture<RestorePoint> searchStore(RestoreTable request, String source) {
     context.checkLeading();
-    return dispatcher
-        .submitTask(
-            new FindRestorePointTask(
-                source,
-                request.maxTimestampMicros(),
-                request.endOffsets(),
-                context.getTimeMicros()))
+    var task =
+        new FindRestorePointTask(
+            source, request.maxTimestampMicros(), request.endOffsets(), context.getTimeMicros());
+    return repairFinalMarkers(source)
+        .thenCompose(_ -> dispatcher.submitTask(task))
         .thenCompose(new RestorePointChecker(context)::checkCurrent)
         .thenApply(result -> requireNonNull(result.restorePoint()));
+  }
+
+  private CompletableFuture<Empty> repairFinalMarkers(String source) {
+    UUID sourceUuid = FindRestorePointTask.parseUuid(source);
+    Map<UUID, RetainedTable> tables = new TreeMap<>(context.getState().getRetainedTables());
+    tables
+        .entrySet()
+        .removeIf(
+            table -> !table.getKey().equals(sourceUuid) && !table.getValue().name().equals(source));
+    if (tables.isEmpty()) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    HistoryStore histories = context.getService().getReader().getStore();
+    return context
+        .runBlocking(
+            () -> {
+              tables.forEach(
+                  (uuid, table) -> FinalMarkerRepairer.repairMarker(histories, uuid, table));
+              return Empty.INSTANCE;
+            })
+        .whenComplete((_, _) -> context.checkLeading());
   }
 
   private CompletableFuture<UUID> recordRestore(RestoreTable request, RestorePoint point) {

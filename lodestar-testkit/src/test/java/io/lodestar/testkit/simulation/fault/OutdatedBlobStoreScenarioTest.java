@@ -140,10 +140,11 @@ class OutdatedBlobStoreScenarioTest {
   }
 
   @Test
-  void restoreOfDroppedTableFailsWithoutItsNewestMarkers() {
+  void restoreOfDroppedTableFailsWithoutItsNewestMarkersAndHeads() {
     MemoryFileIO copy = copyStore();
     dropTable();
     store.getObjects().keySet().removeAll(listMarkers(store));
+    store.getObjects().keySet().removeIf(location -> location.endsWith(".head"));
     store.getObjects().putAll(copy.getObjects());
 
     CompletableFuture<?> restore = restoreTable("restored");
