@@ -3,14 +3,18 @@ package io.lodestar.history.maintenance;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multimaps;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.history.iceberg.IcebergVerifier;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.BaseSummary;
+import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.TableStore;
+import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.BucketRange;
+import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.FileVerifier;
 import io.lodestar.parquet.UnreadableFileException;
 import java.io.IOException;
@@ -23,11 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the newest and the earliest bases of a lost base page. The first have the current rows
- * even if the changelog is damaged too, and the second cannot be recomputed. Blocks.
+ * Derives the bases of a lost base page. Those at the earliest offsets cannot be recomputed, nor
+ * can any above a lost changelog file. Blocks.
  */
 public final class BasePageRecovery {
   private record BaseId(int bucket, long endOffset) {}
@@ -40,7 +46,10 @@ public final class BasePageRecovery {
   /** The bases of the page's manifests, which have no timestamps. */
   private final Map<BaseId, Base> listedBases = new HashMap<>();
 
-  /** A newest base gets the age {@code clusterAgeMicros}, which can only delay its expiry. */
+  /**
+   * A base that no earlier page supplies gets the age {@code clusterAgeMicros}, which can only
+   * delay its expiry.
+   */
   public BasePageRecovery(TableStore store, Head head, int pageNumber, long clusterAgeMicros) {
     this.store = store;
     this.head = head;
@@ -48,13 +57,16 @@ public final class BasePageRecovery {
     this.clusterAgeMicros = clusterAgeMicros;
   }
 
-  /** Returns the bases by bucket and offset, or nothing unless all earliest ones are found. */
+  /**
+   * Returns the bases by bucket and offset, or nothing if it would drop one that current rows need.
+   */
   public Optional<List<Base>> recoverBases() throws IOException {
     for (Manifest manifest : requireNonNull(head.basePages().get(pageNumber)).listManifests()) {
       readManifest(manifest);
     }
     List<Base> bases = new ArrayList<>();
     Set<BaseId> missingIds = new HashSet<>();
+    Set<Integer> bucketsToRecompute = new HashSet<>();
     int firstBucket = pageNumber * BasePage.BUCKET_COUNT;
     int endBucket = Math.min(firstBucket + BasePage.BUCKET_COUNT, head.table().bucketCount());
     for (int bucket = firstBucket; bucket < endBucket; bucket++) {
@@ -62,6 +74,8 @@ public final class BasePageRecovery {
       long earliestOffset = head.earliestOffsets()[bucket];
       if (newest != null) {
         bases.add(newest);
+      } else if (head.baseSummaries().get(bucket).endOffset() > earliestOffset) {
+        bucketsToRecompute.add(bucket);
       }
       if (earliestOffset > 0 && (newest == null || newest.endOffset() > earliestOffset)) {
         missingIds.add(new BaseId(bucket, earliestOffset));
@@ -70,8 +84,60 @@ public final class BasePageRecovery {
     if (!missingIds.isEmpty()) {
       addEarlierBases(missingIds, bases);
     }
+    addIntermediateBases(bases);
     bases.sort(Comparator.comparingInt(Base::bucket).thenComparingLong(Base::endOffset));
-    return missingIds.isEmpty() ? Optional.of(bases) : Optional.empty();
+    return missingIds.isEmpty() && hasChangelogFiles(bucketsToRecompute)
+        ? Optional.of(bases)
+        : Optional.empty();
+  }
+
+  /** Their timestamps are those of their last changes. */
+  private void addIntermediateBases(List<Base> bases) throws IOException {
+    var index = new RangeIndex(store, head);
+    for (Base base : listedBases.values()) {
+      int bucket = base.bucket();
+      long endOffset = base.endOffset();
+      if (endOffset <= head.earliestOffsets()[bucket]
+          || endOffset >= head.baseSummaries().get(bucket).endOffset()) {
+        continue;
+      }
+      try (ChangelogReader changes =
+          index.openChanges(List.of(new OffsetRange(bucket, endOffset - 1, endOffset)))) {
+        long timestamp = requireNonNull(changes.readBatch()).timestampMicros();
+        bases.add(
+            Base.of(bucket, endOffset, timestamp, base.files())
+                .withCommit(base.sequence(), clusterAgeMicros));
+      } catch (UnreadableFileException _) {
+        // A base without a timestamp cannot be kept.
+      } catch (RuntimeException e) {
+        DamagedObjects.throwUnlessDamage(store, e);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the files below the newest bases of {@code buckets} exist, and reports one that
+   * does not.
+   */
+  private boolean hasChangelogFiles(Set<Integer> buckets) {
+    if (buckets.isEmpty()) {
+      return true;
+    }
+    Predicate<FileRange> isNeeded =
+        range ->
+            buckets.contains(range.bucket())
+                && range.endOffset() > head.earliestOffsets()[range.bucket()]
+                && range.startOffset() < head.baseSummaries().get(range.bucket()).endOffset();
+    Map<String, Long> lengthsByName = new TreeMap<>();
+    head.segments().stream()
+        .flatMap(
+            segment -> DamagedObjects.readIfIntact(store, () -> store.readIndex(segment)).stream())
+        .flatMap(index -> index.getFiles().stream())
+        .filter(file -> file.ranges().stream().anyMatch(isNeeded))
+        .forEach(file -> lengthsByName.put(file.name(), file.length()));
+    List<String> missingNames = store.findMissingFiles(lengthsByName);
+    missingNames.stream().limit(1).forEach(store::reportUnreadableChangelogFile);
+    return missingNames.isEmpty();
   }
 
   private @Nullable Base findNewestBase(int bucket) {

@@ -4,9 +4,11 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.lodestar.core.metadata.TableInfo;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,8 +80,7 @@ public final class MarkerTracker {
               knownSequence,
               Math.ceilDiv(now - previous.probedAtNanos(), EXPECTED_COMMIT_INTERVAL_NANOS));
       if (sequence == knownSequence) {
-        // A leader with a shorter plan lifetime may have collected the next marker, and this one.
-        if (sequence == 0 || previous.needsListing(now) || !table.hasMarker(sequence)) {
+        if (sequence == 0 || previous.needsListing(now) || hasGap(table, sequence)) {
           sequence = table.findLatestSequence();
         } else {
           confirmedAtNanos = previous.confirmedAtNanos();
@@ -102,6 +103,18 @@ public final class MarkerTracker {
             now,
             confirmedAtNanos));
     return marker;
+  }
+
+  /**
+   * A leader with a shorter plan lifetime may have collected marker {@code sequence} and the next,
+   * or the store may have lost the next.
+   */
+  private static boolean hasGap(TableStore table, long sequence) {
+    List<String> names =
+        LongStream.of(sequence, sequence + 2)
+            .mapToObj(probe -> table.getBlobName(ObjectNames.getMarkerName(probe)))
+            .toList();
+    return !table.getBlobStore().checkExistence(names).equals(List.of(true, false));
   }
 
   /**

@@ -81,6 +81,15 @@ class MarkerTrackerTest {
   }
 
   @Test
+  void skipsSingleLostMarkerAtOnce() {
+    writeMarkers(1, 1);
+    assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(1);
+    writeMarkers(3, 5);
+
+    assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(5);
+  }
+
+  @Test
   void ignoresAnUnfinishedMarker() {
     writeMarkers(1, 2);
     store

@@ -89,10 +89,11 @@ final class HistoryAudit {
   private CompletableFuture<Empty> verifyMetadata() {
     var audit =
         new MetadataAudit(history.reader(), changelog.getTable().uuid(), changelog.getBucket());
+    long tieredOffset = changelog.getTieredOffset();
     return history
         .callBlocking(
             () -> {
-              audit.verifyNewestCommit();
+              audit.verifyNewestCommit(tieredOffset);
               return Empty.INSTANCE;
             })
         .thenCompose(_ -> verifyColumns())

@@ -1,19 +1,39 @@
 package io.lodestar.server.audit;
 
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.maintenance.MetadataChecker;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Marker;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import java.util.Optional;
 import java.util.UUID;
 
 /** Reads a bucket's metadata from the blob store, since the node's cache hides damage. Blocking. */
 record MetadataAudit(HistoryReader reader, UUID tableUuid, int bucket) {
-  /** Throws if an object is missing or damaged. */
-  void verifyNewestCommit() {
+  /**
+   * Throws if an object is missing or damaged.
+   *
+   * @param minTieredOffset an offset that a marker had before this call
+   */
+  void verifyNewestCommit(long minTieredOffset) {
     Marker marker = reader.findMarker(tableUuid);
+    long tieredOffset = marker == null ? 0 : marker.tieredOffsets()[bucket];
+    if (tieredOffset < minTieredOffset) {
+      TableStore store = reader.getStore().getTable(tableUuid);
+      var failure =
+          new MalformedDataException(
+              "%s lacks its newest marker: bucket %d ends at offset %d; expected at least %d"
+                  .formatted(
+                      store.getLocation(ObjectNames.MARKER_DIRECTORY),
+                      bucket,
+                      tieredOffset,
+                      minTieredOffset));
+      store.reportMetadataFailure(failure);
+      throw failure;
+    }
     if (marker == null) {
       return;
     }

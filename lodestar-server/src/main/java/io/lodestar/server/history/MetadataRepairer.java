@@ -46,6 +46,9 @@ final class MetadataRepairer {
   /** The ratio of the delay after a repair to its duration. Each reads all of the metadata. */
   private static final int DELAY_FACTOR = 10;
 
+  /** A minute with the default tiering interval. */
+  private static final int MARKER_CHECK_TICK_COUNT = 12;
+
   private final LeaderContext context;
   private final TablePublisher publisher;
   private final TableStore store;
@@ -57,6 +60,9 @@ final class MetadataRepairer {
   private final Set<String> namesToReplace = new TreeSet<>();
 
   private long nextRepairNanos;
+  private long polledSequence;
+  private int idleTickCount;
+  private boolean isReadingMarker;
   private boolean hasReport;
   private boolean hasLostPage;
   private boolean busy;
@@ -84,6 +90,7 @@ final class MetadataRepairer {
   }
 
   void poll(Commit commit) {
+    pollMarker(commit.head().sequence());
     long startNanos = context.getLoop().getNanoTime();
     if (!hasReport || busy || backoff.isWaiting() || startNanos - nextRepairNanos < 0) {
       return;
@@ -116,6 +123,23 @@ final class MetadataRepairer {
               nextRepairNanos = nowNanos + DELAY_FACTOR * (nowNanos - startNanos);
               backoff.recordOutcome(failure);
             });
+  }
+
+  /**
+   * No read fails on a lost newest marker: it finds an earlier commit, as a backup does. The next
+   * commit writes the marker again, so only that of an idle table is read here.
+   */
+  private void pollMarker(long sequence) {
+    idleTickCount = sequence == polledSequence ? idleTickCount + 1 : 0;
+    polledSequence = sequence;
+    if (idleTickCount >= MARKER_CHECK_TICK_COUNT && sequence > 0 && !isReadingMarker) {
+      idleTickCount = 0;
+      isReadingMarker = true;
+      // The store reports a failure that shows damage.
+      context
+          .runBlocking(() -> store.readMarker(sequence))
+          .whenComplete((_, _) -> isReadingMarker = false);
+    }
   }
 
   /** Uploads what this node has in memory under its old name, and plans a commit. */
@@ -151,7 +175,7 @@ final class MetadataRepairer {
           basesByPage.put(name, bases.get());
         } else {
           LOG.error(
-              "Cannot repair {}, since the changes below its bases have expired; copy it from a backup",
+              "Cannot repair {}, since the changes below its bases have expired or are lost; copy it from a backup",
               store.getLocation(name));
           namesToReplace.remove(name);
           page.getValue()

@@ -63,6 +63,10 @@ final class TablePublisher {
   private @Nullable Commit readable;
 
   private @Nullable QueuedUpdate repair;
+
+  /** A backup may keep the damaged marker with this sequence, so it needs a successor. */
+  private volatile long damagedSequence;
+
   private boolean needsRelocation;
   private boolean isHeadLost;
   private boolean busy;
@@ -153,6 +157,7 @@ final class TablePublisher {
       runStep(commitUpdate(epochUpdate, 0, Long.MAX_VALUE));
     } else if (!state.getAcceptedFiles().isEmpty()
         || parent.head().sequence() == 0
+        || parent.head().sequence() == damagedSequence
         || parent.head().needsIcebergUpgrade()
         || !parent.head().table().equals(table)) {
       runStep(commitAcceptedFiles().thenCompose(_ -> commitQueuedUpdates(queue.size())));
@@ -446,10 +451,14 @@ final class TablePublisher {
     if (sequence == 0 || sequence < published.sequence()) {
       return Optional.empty();
     }
-    return sequence > published.sequence()
-        ? Optional.of(store.readMarker(sequence))
-        : DamagedObjects.readIfIntact(store, () -> store.readMarker(sequence))
-            .filter(marker -> !marker.head().equals(published.head()));
+    if (sequence > published.sequence()) {
+      return Optional.of(store.readMarker(sequence));
+    }
+    Optional<Marker> stored = DamagedObjects.readIfIntact(store, () -> store.readMarker(sequence));
+    if (stored.isEmpty()) {
+      damagedSequence = sequence;
+    }
+    return stored.filter(marker -> !marker.head().equals(published.head()));
   }
 
   /** Returns nothing if the head is lost. */

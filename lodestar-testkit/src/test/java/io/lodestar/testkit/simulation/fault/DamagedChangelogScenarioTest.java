@@ -20,6 +20,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.HistoryReader;
+import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BaseSummary;
 import io.lodestar.history.metadata.Head;
@@ -179,6 +180,21 @@ class DamagedChangelogScenarioTest {
         scenario.await(startAudit(scenario.awaitLeader(), table.getGroupId(0))).views().getLast();
     assertThat(history.status()).isEqualTo(AuditRpcs.Status.UNAVAILABLE);
     assertThat(history.error()).contains(suffix);
+  }
+
+  @Test
+  void auditReportsLostNewestMarker() {
+    startScenario(Map.of());
+    waitUntilIdle();
+    scenario.workload.writeToEveryBucket();
+    scenario.runMillis(5000);
+    scenario
+        .cluster
+        .getBlobs()
+        .setFaultInjector((operation, _) -> operation == MemoryFileIO.Operation.WRITE);
+    objects.keySet().removeIf(location -> location.contains("/commits/"));
+
+    assertThat(runAudit().getLast().error()).contains("commits");
   }
 
   @Test

@@ -140,10 +140,6 @@ class MovedStoreScenarioTest extends RestoreScenario {
     }
   }
 
-  private TableStore openSourceStore() {
-    return new HistoryStore(cluster.getBlobs().openStore(), 0).getTable(source.getInfo().uuid());
-  }
-
   private void changeRecordedLocation() {
     cluster
         .getBlobs()

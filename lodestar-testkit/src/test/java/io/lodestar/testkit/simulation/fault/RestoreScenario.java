@@ -17,6 +17,8 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.blob.MemoryFileIO.Operation;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.TableStore;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -188,6 +190,10 @@ abstract class RestoreScenario {
     simulation.runUntil(
         "the restore has a commit", SimulatedCluster.TIMEOUT, () -> hasRestoreObject(".head"));
     return restore;
+  }
+
+  TableStore openSourceStore() {
+    return new HistoryStore(cluster.getBlobs().openStore(), 0).getTable(source.getInfo().uuid());
   }
 
   void refuseWrites() {
