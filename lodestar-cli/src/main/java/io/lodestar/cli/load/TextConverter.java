@@ -20,6 +20,9 @@ final class TextConverter {
   /** PostgreSQL's form of bytes. */
   private static final Pattern HEX_BYTES = Pattern.compile("\\\\x\\p{XDigit}*");
 
+  /** DuckDB's form, if every byte is escaped. */
+  private static final Pattern ESCAPED_BYTES = Pattern.compile("(?:\\\\x\\p{XDigit}{2})++");
+
   private final NumberText numbers;
   private final DateText dates;
 
@@ -52,6 +55,9 @@ final class TextConverter {
     }
     String text = CharMatcher.whitespace().trimFrom(field);
     if (column.type().equals(DataType.BYTES)) {
+      if (ESCAPED_BYTES.matcher(text).matches()) {
+        return HexFormat.of().withPrefix("\\x").parseHex(text);
+      }
       return text.length() % 2 == 0 && HEX_BYTES.matcher(text).matches()
           ? HexFormat.of().parseHex(text, 2, text.length())
           : Values.parse(column, text);

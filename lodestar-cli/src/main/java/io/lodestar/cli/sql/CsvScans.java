@@ -90,7 +90,7 @@ final class CsvScans {
     return row.toString();
   }
 
-  private static String quoteName(String name) {
+  static String quoteName(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

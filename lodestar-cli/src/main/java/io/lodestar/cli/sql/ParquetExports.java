@@ -38,8 +38,8 @@ final class ParquetExports {
   }
 
   /** Lets DuckDB evaluate the target and the format. Only Parquet accepts the option. */
-  private static boolean writesParquet(
-      EmbeddedDatabase database, SqlText statement, int targetIndex) throws SQLException {
+  static boolean writesParquet(EmbeddedDatabase database, SqlText statement, int targetIndex)
+      throws SQLException {
     int tokenCount = statement.tokens().size();
     int optionsIndex = statement.tokens().getLast().parentIndex();
     int targetEndIndex = optionsIndex > targetIndex ? optionsIndex : tokenCount;

@@ -54,7 +54,7 @@ final class ParquetInputCheck {
       statement.tokens().forEach(token -> definedWords.add(token.getContent()));
     }
     boolean isCopyFrom = command.isAnyOf("COPY") && statement.findOuterToken("FROM") >= 0;
-    int targetIndex = command.isAnyOf("COPY") && !isCopyFrom ? statement.findOuterToken("TO") : -1;
+    int targetIndex = statement.findExportTarget();
     mentionsParquet |=
         PARQUET
             .matcher(targetIndex < 0 ? statement.text() : statement.getText(0, targetIndex))
@@ -102,15 +102,7 @@ final class ParquetInputCheck {
 
   /** Stores and checks the rows of a COPY TO, and returns the statement that exports them. */
   private String stageExport(SqlText copy, int targetIndex) throws SQLException {
-    int listIndex = copy.findOuterToken("(");
-    String query =
-        listIndex == 1
-            ? copy.getText(1, targetIndex)
-            : listIndex < 0 || listIndex > targetIndex
-                ? "FROM " + copy.getText(1, targetIndex)
-                : "FROM %s SELECT %s"
-                    .formatted(
-                        copy.getText(1, listIndex), copy.getText(listIndex + 1, targetIndex - 1));
+    String query = copy.getExportedQuery();
     try {
       database.execute("CREATE TEMPORARY TABLE %s AS %s".formatted(STAGING_TABLE, query));
     } catch (SQLException e) {

@@ -31,6 +31,10 @@ final class QuotedLiterals {
   private static final int MAX_PRECISION = 38;
   private static final Pattern FRACTION =
       Pattern.compile("(?=.*[.eE])[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d{1,9})?");
+
+  /** A FLOAT holds every shorter integer. */
+  private static final Pattern LONG_INTEGER = Pattern.compile("[-+]?\\d{8,}+");
+
   private static final Pattern TIME = Pattern.compile("(?s)([-+\\d/\\\\\\s]+[T\\s])?\\d\\d?:\\d.*");
   private static final Pattern MIDNIGHT =
       Pattern.compile("[^:]*[T\\s]00?(:00?)+(\\.0*)?(Z|[-+]00(:?00)?)?");
@@ -109,7 +113,9 @@ final class QuotedLiterals {
   }
 
   private static boolean mayBeRounded(String content) {
-    return FRACTION.matcher(content.strip().replace("_", "")).matches()
+    String number = content.strip().replace("_", "");
+    return FRACTION.matcher(number).matches()
+        || LONG_INTEGER.matcher(number).matches()
         || TIME.matcher(content.strip()).matches();
   }
 
@@ -117,6 +123,9 @@ final class QuotedLiterals {
   private static Map<Integer, String> formatUses(SqlText statement, List<LiteralUse> uses) {
     Map<Integer, String> texts = new HashMap<>();
     for (LiteralUse use : uses) {
+      if (use.type().matches("FLOAT|DOUBLE") && mayBeCompared(statement, use.tokenIndex())) {
+        checkFloatingPoint(use.content().strip().replace("_", ""), use.type());
+      }
       String exactText =
           mayBeRounded(use.content()) ? formatExactly(use.content().strip(), use.type()) : null;
       String text = requireNonNullElse(exactText, statement.getToken(use.tokenIndex()).text());
@@ -128,6 +137,35 @@ final class QuotedLiterals {
           use.content());
     }
     return texts;
+  }
+
+  /** Arithmetic and functions may round a literal to floating point. */
+  private static boolean mayBeCompared(SqlText statement, int index) {
+    Token previous = statement.getToken(index - 1);
+    if (previous.isAnyOf("(", ",")) {
+      previous = statement.getToken(statement.getToken(index).parentIndex() - 1);
+    }
+    return index == LiteralCasts.NO_TOKEN
+        || previous.isAnyOf("=", "<", ">", "BETWEEN", "AND", "WHEN", "FROM", "IN")
+        || statement.getToken(index + 1).isAnyOf(FOLLOWING_OPERATORS);
+  }
+
+  /** A floating-point value equals the decimal that it prints as, and no type is wider. */
+  private static void checkFloatingPoint(String number, String type) {
+    if (!FRACTION.matcher(number).matches() && !LONG_INTEGER.matcher(number).matches()) {
+      return;
+    }
+    String printed =
+        type.equals("FLOAT")
+            ? Float.toString(Float.parseFloat(number))
+            : Double.toString(Double.parseDouble(number));
+    checkArgument(
+        !printed.endsWith("Infinity")
+            && new BigDecimal(printed).compareTo(new BigDecimal(number)) == 0,
+        "'%s' cannot be compared exactly with a %s, whose nearest value is %s; write that, or cast the literal",
+        number,
+        type,
+        printed);
   }
 
   /** Groups the compared literals that have the same content and the same neighboring operand. */

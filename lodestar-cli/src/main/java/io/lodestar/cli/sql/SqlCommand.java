@@ -85,13 +85,17 @@ public final class SqlCommand implements Callable<Integer> {
     boolean checksLiterals =
         statements.stream()
             .anyMatch(statement -> !QuotedLiterals.findCandidates(statement).isEmpty());
+    boolean hasDefinedPipe = false;
     for (int index = 0; index < statements.size(); index++) {
       SqlText statement = preparedQueries.expandStatement(statements.get(index));
       SqlText exactStatement =
-          checksLiterals && !statement.getToken(0).isAnyOf("PREPARE")
+          checksLiterals && !hasDefinedPipe && !statement.getToken(0).isAnyOf("PREPARE")
               ? rewriteLiterals(database, statement)
               : statement;
-      checksLiterals &= !exactStatement.definesPipe();
+      hasDefinedPipe |= exactStatement.definesPipe();
+      if (!hasDefinedPipe) {
+        exactStatement = TextExports.rewriteStatement(database, exactStatement);
+      }
       String sql = ParquetExports.rewriteStatement(database, exactStatement);
       sql = inputCheck.prepareStatement(SqlText.splitScript(sql).getFirst());
       if (sql.equals(statement.text())) {

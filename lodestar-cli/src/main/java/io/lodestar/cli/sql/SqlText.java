@@ -149,6 +149,24 @@ record SqlText(String text, List<Token> tokens) {
         .orElse(tokens.size());
   }
 
+  /** Returns the index of the word TO if this is a COPY into a file, or else -1. */
+  int findExportTarget() {
+    return getToken(0).isAnyOf("COPY") && findOuterToken("FROM") < 0 ? findOuterToken("TO") : -1;
+  }
+
+  /** Returns the query for the rows of a COPY into a file. */
+  String getExportedQuery() {
+    int targetIndex = findExportTarget();
+    int listIndex = findOuterToken("(");
+    if (listIndex == 1) {
+      return getText(1, targetIndex);
+    }
+    return listIndex < 0 || listIndex > targetIndex
+        ? "FROM " + getText(1, targetIndex)
+        : "FROM %s SELECT %s"
+            .formatted(getText(1, listIndex), getText(listIndex + 1, targetIndex - 1));
+  }
+
   /** Returns each token that can name a file, also the unquoted {@code events.parquet}. */
   Stream<String> streamPaths() {
     return Stream.concat(
