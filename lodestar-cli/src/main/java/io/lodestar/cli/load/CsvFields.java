@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvFields {
   private final Path file;
   private final CsvHeader header;
+  private final RepeatedHeaders repeatedHeaders;
   private final Schema schema;
   private final int[] columns;
   private final InputOptions options;
@@ -28,9 +29,16 @@ final class CsvFields {
   private @Nullable QuotedEmpty quotedEmpty;
 
   /** {@code columns} has the table column of each field. */
-  CsvFields(Path file, CsvHeader header, Schema schema, int[] columns, InputOptions options) {
+  CsvFields(
+      Path file,
+      CsvHeader header,
+      RepeatedHeaders repeatedHeaders,
+      Schema schema,
+      int[] columns,
+      InputOptions options) {
     this.file = file;
     this.header = header;
+    this.repeatedHeaders = repeatedHeaders;
     this.schema = schema;
     this.columns = columns;
     this.options = options;
@@ -56,10 +64,15 @@ final class CsvFields {
             .allMatch(name -> canBeEmpty(schema.getColumn(schema.getColumnIndex(name))));
   }
 
-  /** {@code field} is null if it is empty and has no quotes. */
-  @Nullable String decodeField(Column column, @Nullable String field) throws IOException {
+  /**
+   * {@code field} is null if it is empty and has no quotes. {@code hasOtherQuoting} marks the field
+   * of an appended file from another writer.
+   */
+  @Nullable String decodeField(Column column, @Nullable String field, boolean hasOtherQuoting)
+      throws IOException {
     if (field == null || field.isEmpty()) {
-      return requiresString(schema, column) || (field != null && isQuotedEmptyString(column))
+      return requiresString(schema, column)
+              || (field != null && isQuotedEmptyString(column, hasOtherQuoting))
           ? ""
           : null;
     }
@@ -78,10 +91,14 @@ final class CsvFields {
     return field.substring(1);
   }
 
-  private boolean isQuotedEmptyString(Column column) throws IOException {
+  private boolean isQuotedEmptyString(Column column, boolean hasOtherQuoting) throws IOException {
     if (!canBeEmpty(column) || "".equals(options.nullText)) {
       return false;
     }
+    checkArgument(
+        !hasOtherQuoting || options.quotedEmpty != null,
+        "column '%s' has \"\" below a header that is quoted unlike the first; import each file separately, or pass --quoted-empty string or --quoted-empty null",
+        column.name());
     if (quotedEmpty == null) {
       quotedEmpty = inferQuotedEmpty();
       checkArgument(
@@ -100,6 +117,10 @@ final class CsvFields {
       for (List<@Nullable String> fields; (fields = records.readRecord()) != null; ) {
         if (fields.stream().allMatch(field -> field == null || field.isBlank())) {
           continue;
+        }
+        if (!options.hasSingleHeader && repeatedHeaders.hasOtherQuoting(records, fields)) {
+          // Another writer's fields are no evidence.
+          break;
         }
         for (int index = 0; index < Math.min(fields.size(), columns.length); index++) {
           if (columns[index] != ColumnMatcher.NO_COLUMN) {

@@ -19,10 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param isPadded whether spaces surround the fields, and so are not part of the values
  * @param isQuoted whether fields have quotes without need, so that {@code ""} is no different from
  *     an empty field
+ * @param titleFieldCount the most values that a title of an appended file is taken to have
  */
 record CsvHeader(
-    int lineIndex, char delimiter, List<String> names, boolean isPadded, boolean isQuoted) {
-  private static final int MAX_LINE_COUNT = 100;
+    int lineIndex,
+    char delimiter,
+    List<String> names,
+    boolean isPadded,
+    boolean isQuoted,
+    int titleFieldCount) {
+  static final int MAX_LINE_COUNT = 100;
   private static final int SAMPLE_LENGTH = 256 << 10;
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
 
@@ -46,11 +52,8 @@ record CsvHeader(
                 .count();
         if (count > bestCount) {
           bestCount = count;
-          boolean isPadded =
-              names.size() > 1
-                  && names.stream().skip(1).allMatch(name -> name.isEmpty() || name.startsWith(" "))
-                  && line.contains(delimiter + " ");
-          best = new CsvHeader(index, delimiter, names, isPadded, line.startsWith("\""));
+          boolean isPadded = hasPadding(names) && line.contains(delimiter + " ");
+          best = new CsvHeader(index, delimiter, names, isPadded, line.startsWith("\""), 0);
         }
       }
     }
@@ -65,17 +68,33 @@ record CsvHeader(
               + schema.getColumns().stream().map(Column::name).toList()
               + ", separated by commas, semicolons, tabs or vertical bars");
     }
+    int titleFieldCount = bestCount > 1 ? 1 : 0;
     for (int index = 0; index < best.lineIndex && bestCount > 1; index++) {
+      titleFieldCount =
+          Math.max(titleFieldCount, countValues(splitLine(lines.get(index), best.delimiter)));
       checkArgument(
-          splitLine(lines.get(index), best.delimiter).stream()
-                  .filter(field -> !field.isBlank())
-                  .count()
-              < bestCount,
+          titleFieldCount < bestCount,
           "line %s looks like a row, but is above the header on line %s",
           index + 1,
           best.lineIndex + 1);
     }
-    return best;
+    return new CsvHeader(
+        best.lineIndex, best.delimiter, best.names, best.isPadded, best.isQuoted, titleFieldCount);
+  }
+
+  static boolean hasPadding(List<? extends @Nullable String> names) {
+    return names.size() > 1
+        && names.stream()
+            .skip(1)
+            .allMatch(name -> Strings.isNullOrEmpty(name) || name.startsWith(" "));
+  }
+
+  static int countValues(List<? extends @Nullable String> fields) {
+    int count = 0;
+    for (String field : fields) {
+      count += field == null || field.isBlank() ? 0 : 1;
+    }
+    return count;
   }
 
   /** Returns the number of fields up to the last named one. */

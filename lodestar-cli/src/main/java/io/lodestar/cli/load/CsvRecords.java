@@ -17,6 +17,7 @@ final class CsvRecords implements Records {
   private final List<@Nullable String> fields = new ArrayList<>();
   private long line = 1;
   private boolean hasQuotedField;
+  private boolean startsWithQuote;
 
   CsvRecords(Reader reader, char delimiter, boolean trimsSpaces) throws IOException {
     parser =
@@ -43,6 +44,9 @@ final class CsvRecords implements Records {
           fields.size() < MAX_FIELD_COUNT, "the record has more than %s fields", MAX_FIELD_COUNT);
       fields.add(token == JsonToken.VALUE_NULL ? null : parser.getText());
       hasQuotedField |= token != JsonToken.VALUE_NULL && parser.isFieldQuoted();
+      if (fields.size() == 1) {
+        startsWithQuote = hasQuotedField;
+      }
     }
     return fields;
   }
@@ -50,6 +54,11 @@ final class CsvRecords implements Records {
   @Override
   public boolean hasQuotedField() {
     return hasQuotedField;
+  }
+
+  @Override
+  public boolean startsWithQuote() {
+    return startsWithQuote;
   }
 
   @Override

@@ -5,18 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of delimited text with a header. It skips empty rows and repetitions of the header. */
 final class CsvSource implements FieldSource {
-  private static final Pattern TOTAL_LABEL =
-      Pattern.compile("\\s*(grand )?(totals?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
-
   private final TextInput input;
   private final Schema schema;
   private final InputOptions options;
@@ -28,13 +23,7 @@ final class CsvSource implements FieldSource {
   private final boolean isPostgres;
   private final Records records;
   private final CsvFields csvFields;
-  private final RepeatedHeaders repeatedHeaders;
-
-  /** A record that was read only to see whether its predecessor was the last. */
-  private @Nullable List<@Nullable String> nextRecord;
-
-  /** The line of that predecessor while it is the current row, else 0. */
-  private long heldLine;
+  private final JoinedRecords dataRecords;
 
   /** If {@code knownDialect} is null, a pass over the file detects the dialect. */
   CsvSource(
@@ -70,12 +59,13 @@ final class CsvSource implements FieldSource {
       notes.accept(
           "the header is on line " + (header.lineIndex() + 1) + "; the lines above it are skipped");
     }
-    repeatedHeaders = new RepeatedHeaders(header, schema, matcher, columns);
-    csvFields = new CsvFields(file, header, schema, columns, options);
+    var repeatedHeaders = new RepeatedHeaders(header, schema, matcher, columns);
+    csvFields = new CsvFields(file, header, repeatedHeaders, schema, columns, options);
     records =
         isPostgres
             ? new PostgresRecords(input.getReader(), header.delimiter())
             : new CsvRecords(input.getReader(), header.delimiter(), header.isPadded());
+    dataRecords = new JoinedRecords(records, header, repeatedHeaders, options, this::isEmptyRecord);
   }
 
   InputOptions.Dialect getDialect() {
@@ -84,23 +74,9 @@ final class CsvSource implements FieldSource {
 
   @Override
   public boolean readRow(Sink sink) throws IOException {
-    List<@Nullable String> fields = nextRecord != null ? nextRecord : readDataRecord();
-    nextRecord = null;
-    heldLine = 0;
+    List<@Nullable String> fields = dataRecords.readRecord();
     if (fields == null) {
       return false;
-    }
-    if (options.totalRow != InputOptions.TotalRow.IMPORT && hasTotalLabel(fields)) {
-      fields = new ArrayList<>(fields);
-      long line = records.getLine();
-      nextRecord = readDataRecord();
-      heldLine = line;
-      if (nextRecord == null) {
-        checkArgument(
-            options.totalRow != null,
-            "the last row looks like a total; pass --total-row skip or --total-row import");
-        return false;
-      }
     }
     checkArgument(
         fields.size() >= requiredFieldCount,
@@ -138,7 +114,7 @@ final class CsvSource implements FieldSource {
 
   @Override
   public long getPosition() {
-    return header.lineIndex() + 1 + (heldLine > 0 ? heldLine : records.getLine());
+    return header.lineIndex() + 1 + dataRecords.getLine();
   }
 
   @Override
@@ -153,32 +129,9 @@ final class CsvSource implements FieldSource {
 
   private @Nullable String convertField(int column, @Nullable String field) throws IOException {
     if (!isPostgres) {
-      return csvFields.decodeField(schema.getColumn(column), field);
+      return csvFields.decodeField(schema.getColumn(column), field, dataRecords.hasOtherQuoting());
     }
     return Objects.equals(field, options.nullText) ? null : field;
-  }
-
-  private @Nullable List<@Nullable String> readDataRecord() throws IOException {
-    List<@Nullable String> fields;
-    do {
-      fields = records.readRecord();
-    } while (fields != null
-        && (isEmptyRecord(fields)
-            || (!options.hasSingleHeader && repeatedHeaders.isHeader(fields))));
-    return fields;
-  }
-
-  private static boolean hasTotalLabel(List<@Nullable String> fields) {
-    for (String field : fields) {
-      if (field != null && !field.isBlank()) {
-        // Testing the first and last character avoids the regular expression for most rows.
-        String label = field.strip();
-        return "GSTgst".indexOf(label.charAt(0)) >= 0
-            && "LMSlms:".indexOf(label.charAt(label.length() - 1)) >= 0
-            && TOTAL_LABEL.matcher(field).matches();
-      }
-    }
-    return false;
   }
 
   private boolean isEmptyRecord(List<@Nullable String> fields) {

@@ -84,6 +84,8 @@ public final class ImportCommand implements Callable<Integer> {
         operation.clear();
         if (inputOptions.missingColumns == InputOptions.MissingColumns.KEEP) {
           OperationWriter.writeUpdate(operation, row, noIncrements, List.of());
+          // The server would refuse the row only after later ones were sent.
+          OperationWriter.checkRowLength(row.getRowLength());
         } else {
           OperationWriter.writeUpsert(operation, row, List.of());
         }

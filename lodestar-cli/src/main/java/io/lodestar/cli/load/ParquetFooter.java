@@ -1,7 +1,12 @@
 package io.lodestar.cli.load;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.primitives.Longs;
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
@@ -21,16 +26,39 @@ record ParquetFooter(FileMetaData metadata, long startPosition) {
   /** The footer's length and the magic bytes. */
   private static final int TRAILER_BYTES = 8;
 
+  private static final long FILE_BOUNDARY = Longs.fromByteArray("PAR1PAR1".getBytes(US_ASCII));
+
   /** Reads a footer that is known to be valid. */
   static ParquetFooter read(Path file) throws IOException {
     try (var input = new RandomAccessFile(file.toFile(), "r")) {
       long footerEnd = input.length() - TRAILER_BYTES;
       input.seek(footerEnd);
       long startPosition = footerEnd - Integer.reverseBytes(input.readInt());
-      input.seek(startPosition);
-      var footer = new BufferedInputStream(Channels.newInputStream(input.getChannel()));
-      return new ParquetFooter(Util.readFileMetaData(footer), startPosition);
+      var footer =
+          new ParquetFooter(Util.readFileMetaData(openStream(input, startPosition)), startPosition);
+      footer.checkSingleFile(input);
+      return footer;
     }
+  }
+
+  /** The footer of an appended file would select pages of the first, which ends after those. */
+  private void checkSingleFile(RandomAccessFile file) throws IOException {
+    long dataEnd =
+        listChunks().stream()
+            .mapToLong(chunk -> getStartPosition(chunk) + chunk.getTotal_compressed_size())
+            .max()
+            .orElse(0);
+    InputStream gap = openStream(file, Math.max(0, dataEnd));
+    long lastBytes = 0;
+    for (long position = Math.max(0, dataEnd); position < startPosition; position++) {
+      lastBytes = lastBytes << Byte.SIZE | gap.read();
+      checkArgument(
+          lastBytes != FILE_BOUNDARY, "it consists of several Parquet files; read each separately");
+    }
+  }
+
+  private static InputStream openStream(RandomAccessFile file, long position) throws IOException {
+    return new BufferedInputStream(Channels.newInputStream(file.getChannel().position(position)));
   }
 
   List<ColumnMetaData> listChunks() {

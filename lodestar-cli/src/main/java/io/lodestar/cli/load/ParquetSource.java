@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import io.lodestar.cli.sql.EmbeddedDatabase;
 import io.lodestar.cli.sql.ResultRows;
 import io.lodestar.core.row.Timestamps;
@@ -105,9 +106,16 @@ final class ParquetSource implements FieldSource {
         names.add(fields.getString(1));
       }
     }
-    columns = matcher.resolveHeader(names);
-    rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString();
     ParquetFooter footer = ParquetFooter.read(file);
+    // DuckDB renames the second of two columns that differ only in letter case.
+    columns =
+        matcher.resolveHeader(
+            Streams.zip(
+                    footer.listFields().stream().map(SchemaElement::getName),
+                    names.stream(),
+                    (stored, renamed) -> stored.isBlank() ? renamed : stored)
+                .toList());
+    rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString();
     ParquetChecksums.verifyPages(file, footer);
     rowCount = footer.metadata().getNum_rows();
     long byteCount =

@@ -17,6 +17,11 @@ interface Records {
     return false;
   }
 
+  /** Returns whether the first field of the current record has quotes. */
+  default boolean startsWithQuote() {
+    return false;
+  }
+
   /** Returns the line on which the current record starts, counted from where the reader stood. */
   long getLine();
 }

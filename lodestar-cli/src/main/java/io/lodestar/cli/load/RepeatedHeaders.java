@@ -93,6 +93,15 @@ final class RepeatedHeaders {
     return false;
   }
 
+  /** Returns whether the current record is a header that differs from the first in its quotes. */
+  boolean hasOtherQuoting(Records records, List<@Nullable String> fields) {
+    boolean isQuoted =
+        records.startsWithQuote() || Strings.nullToEmpty(fields.getFirst()).startsWith("\ufeff\"");
+    return isQuoted != header.isQuoted()
+        && streamImportedFields()
+            .allMatch(index -> matcher.findColumn(getField(fields, index)) == columns[index]);
+  }
+
   private boolean hasNameInKeyField(int[] recordColumns) {
     return streamImportedFields()
         .anyMatch(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.cli.sql.EmbeddedDatabase;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
@@ -129,6 +130,68 @@ class ForeignFileTest {
     String text = "id,name,brand,stock,2024\na,milk,X,1,5\n" + header + "\nb,Y,eggs,7,2\n";
     assertThatThrownBy(() -> readText(TEXT_COLUMNS + ", stock INT", text))
         .hasMessageContaining("import each file separately");
+  }
+
+  @Test
+  void skipsTheTotalOfEachJoinedFile() throws IOException {
+    String text = "id,stock\nmilk,1\nTotal,1\nid,stock\nsum,2\ntea,\nTotal,2\n";
+    assertThatThrownBy(() -> readText("id STRING, stock INT", text))
+        .hasMessageContaining("--total-row");
+    options.totalRow = InputOptions.TotalRow.SKIP;
+    assertThat(readText("id STRING, stock INT", text))
+        .containsExactly("milk|1", "sum|2", "tea|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name,brand\na,milk,X\nFebruary,,\n\nStore 7,,\nid,name,brand\nb,eggs,Y\n",
+        "Month,1,\nid,name,brand\na,milk,X\nMonth,2,\nid,name,brand\nb,eggs,Y\n",
+        "id,name,brand\na,milk,X\nid, name, brand\nb, eggs, Y\n",
+        "id,name,brand\na,milk,\n\"id\",\"name\",\"brand\"\n\"b\",\"eggs\",\"\"\n"
+      })
+  void stopsAtJoinedFileOfAnotherForm(String text) throws IOException {
+    Schema schema = Schema.parse(TEXT_COLUMNS, "id");
+    Path file = Files.writeString(directory.resolve("input"), text);
+    try (InputRows rows = RowSources.open(file, schema, options, _ -> {})) {
+      assertThat(rows.readRow(new RowBuilder(schema))).isTrue();
+      assertThatThrownBy(() -> rows.readRow(new RowBuilder(schema)))
+          .hasMessageContaining("import each file separately");
+    }
+  }
+
+  @Test
+  void infersNoQuotedEmptyFromAnotherWriter() {
+    String text = "\"id\",\"name\",\"brand\"\n\"b\",\"eggs\",\"\"\nid,name,brand\na,milk,\n";
+    assertThatThrownBy(() -> readText(TEXT_COLUMNS, text)).hasMessageContaining("--quoted-empty");
+  }
+
+  @Test
+  void readsSparseRowsOfJoinedFiles() throws IOException {
+    assertThat(readText(TEXT_COLUMNS, "id,name,brand\na,,\nb,eggs,\nid,name,brand\nc,,\n"))
+        .containsExactly("a|null|null", "b|eggs|null", "c|null|null");
+  }
+
+  @Test
+  void refusesParquetColumnsThatDifferInLetterCase() throws Exception {
+    Path file = directory.resolve("cases.parquet");
+    try (var database = new EmbeddedDatabase()) {
+      database.execute("COPY (SELECT 1 AS id, 2 AS \"STOCK\", 3 AS other) TO '" + file + "'");
+    }
+    // DuckDB cannot write such names.
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace("other", "stock"), ISO_8859_1);
+    options.ignoresUnknownColumns = true;
+    assertThatThrownBy(() -> readFile("id INT, stock INT", file))
+        .hasMessageContaining("column 'stock' appears 2 times");
+  }
+
+  @Test
+  void refusesJoinedParquetFiles() throws IOException {
+    String content = Files.readString(FILES.resolve("checksums.parquet"), ISO_8859_1);
+    Path file = Files.writeString(directory.resolve("joined"), content + content, ISO_8859_1);
+    assertThatThrownBy(() -> readFile("id INT, name STRING", file))
+        .hasMessageContaining("several Parquet files");
   }
 
   @Test

@@ -420,6 +420,54 @@ class SqlAndImportIT {
     assertThat(runQuery(attach + "FROM stored.ids").getLines()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json"})
+  void importsExportedBytes(String format) {
+    String rows =
+        "FROM (VALUES (1, 'SKU12345'::BLOB), (2, 'S41'), (3, '\\xFF'), (4, ''), (5, NULL)) v(id, code)";
+    String file = directory.resolve("codes." + format).toString();
+    String name = "codes_" + format;
+    createTable(name, "id INT, code BYTES", "id");
+    runQuery("COPY (%s) TO '%s'".formatted(rows, file));
+    runCommand("import", name, file).expectExitCode(0);
+
+    String expected = runQuery(rows + " ORDER BY id").out();
+    assertThat(runQuery("FROM " + name + " ORDER BY id").out()).isEqualTo(expected);
+    assertThat(
+            runQuery("SELECT code::BLOB AS code FROM '%s' WHERE id = 1".formatted(file))
+                .getField("code"))
+        .containsExactly("U0tVMTIzNDU=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"f = '0.100000001'", "'0.100000001' > f", "d IN ('1', '9007199254740993')"})
+  void refusesToRoundALiteralToFloatingPoint(String condition) {
+    String source = "FROM (SELECT 0.1::FLOAT f, 9007199254740992::DOUBLE d, 123456789 n) WHERE ";
+    assertThat(runCommand("sql", source + condition).expectExitCode(2).err())
+        .contains("cannot be compared exactly");
+    assertThat(
+            runQuery(
+                    source
+                        + "f = '0.1' AND d = '9007199254740992' AND n = '123456789' AND 0 < sqrt('2.00000000000000000001')")
+                .getLines())
+        .hasSize(1);
+  }
+
+  @Test
+  void stopsBeforeAnOversizedRowThatKeepsColumns() throws IOException {
+    createTable("oversized", "id INT, note STRING, stock INT NOT NULL", "id");
+    String file =
+        Files.writeString(
+                directory.resolve("oversized.csv"), "id,note\n1," + "x".repeat(1 << 20) + "\n")
+            .toString();
+    assertThat(
+            runCommand("import", "oversized", file, "--missing-columns=keep", "--dry-run")
+                .expectExitCode(2)
+                .err())
+        .contains("line 2: the row is too large");
+  }
+
   @Test
   void printsUnnamedStruct() {
     assertThat(runQuery("SELECT (1, 'a') AS pair").out()).isEqualTo("{\"pair\":[1,\"a\"]}\n");

@@ -172,6 +172,16 @@ public final class RowBuilder {
     }
   }
 
+  /** Returns the encoded length of the key and the value, in which unassigned columns are null. */
+  public int getRowLength() {
+    int slotCount = schema.getValueColumnCount();
+    int length = Bytes.getVarIntLength(slotCount) + Bytes.getBitmapLength(slotCount);
+    for (int column = 0; column < schema.getColumnCount(); column++) {
+      length += isNull(column) ? 0 : ends[column] - starts[column];
+    }
+    return length;
+  }
+
   public byte[] toKey() {
     return encode(this::writeKey);
   }
