@@ -12,6 +12,7 @@ import io.lodestar.client.internal.routing.TableDefinition;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -106,6 +107,15 @@ final class SqlCatalog {
                     ? openTable(source.table()).schema()
                     : null);
     return !keyFilters.isEmpty();
+  }
+
+  /** Returns whether {@code query} names a defined table that has a BYTES column. */
+  boolean mentionsBytes(String query) {
+    var words = new QueryWords(query);
+    return tables.entrySet().stream()
+        .filter(entry -> words.mentionsTable(entry.getKey()))
+        .flatMap(entry -> entry.getValue().schema().getColumns().stream())
+        .anyMatch(column -> column.type().equals(DataType.BYTES));
   }
 
   /** Returns the cause of a query's failure: a table's read, outdated metadata or the query. */

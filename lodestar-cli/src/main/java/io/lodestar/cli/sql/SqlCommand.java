@@ -88,10 +88,15 @@ public final class SqlCommand implements Callable<Integer> {
     boolean hasDefinedPipe = false;
     for (int index = 0; index < statements.size(); index++) {
       SqlText statement = preparedQueries.expandStatement(statements.get(index));
-      SqlText exactStatement =
-          checksLiterals && !hasDefinedPipe && !statement.getToken(0).isAnyOf("PREPARE")
-              ? rewriteLiterals(database, statement)
-              : statement;
+      SqlText exactStatement = statement;
+      if (checksLiterals && !hasDefinedPipe && !statement.getToken(0).isAnyOf("PREPARE")) {
+        exactStatement = copyPipes(database, statement);
+        if (!exactStatement.mayReadPipe()) {
+          exactStatement = QuotedLiterals.rewriteStatement(database, exactStatement);
+        }
+      } else if (statement.findExportTarget() > 0 && catalog.mentionsBytes(query)) {
+        exactStatement = copyPipes(database, statement);
+      }
       hasDefinedPipe |= exactStatement.definesPipe();
       if (!hasDefinedPipe) {
         exactStatement = TextExports.rewriteStatement(database, exactStatement);
@@ -114,8 +119,8 @@ public final class SqlCommand implements Callable<Integer> {
   }
 
   /** The analysis would consume a pipe, so the statement reads a copy of it. */
-  private static SqlText rewriteLiterals(EmbeddedDatabase database, SqlText statement)
-      throws IOException, SQLException {
+  private static SqlText copyPipes(EmbeddedDatabase database, SqlText statement)
+      throws IOException {
     Map<Integer, String> copies = new HashMap<>();
     for (int index = 0; index < statement.tokens().size(); index++) {
       if (statement.isPipeInput(index)) {
@@ -123,10 +128,7 @@ public final class SqlCommand implements Callable<Integer> {
         copies.put(index, "'" + EmbeddedDatabase.escapePath(copy).replace("'", "''") + "'");
       }
     }
-    SqlText repeatable = statement.withTokens(0, copies);
-    return repeatable.mayReadPipe()
-        ? repeatable
-        : QuotedLiterals.rewriteStatement(database, repeatable);
+    return statement.withTokens(0, copies);
   }
 
   private boolean hasSyntaxError(EmbeddedDatabase database) throws SQLException {

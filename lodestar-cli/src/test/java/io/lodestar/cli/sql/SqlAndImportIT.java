@@ -469,6 +469,23 @@ class SqlAndImportIT {
   }
 
   @Test
+  void escapesExportedBytesBesideAPipe(@TempDir Path output) throws Exception {
+    createTable("piped_codes", "id INT, code BYTES", "id")
+        .upsertRow(Row.of("id", 1).withValue("code", new byte[] {'S'}));
+    String pipe = output.resolve("pipe").toString();
+    Path file = output.resolve("codes.csv");
+    assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+    Process writer = new ProcessBuilder("sh", "-c", "(echo id; seq 3) > \"$0\"", pipe).start();
+    try {
+      runQuery(
+          "COPY (FROM read_csv('%s') JOIN piped_codes USING (id)) TO '%s'".formatted(pipe, file));
+      assertThat(file).hasContent("id,code\n1,\\x53");
+    } finally {
+      writer.destroyForcibly();
+    }
+  }
+
+  @Test
   void printsUnnamedStruct() {
     assertThat(runQuery("SELECT (1, 'a') AS pair").out()).isEqualTo("{\"pair\":[1,\"a\"]}\n");
   }
