@@ -92,6 +92,8 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Import accepts a JSON exponent as an integer key | [Fixed](bug-import-silent-misreads.md) |
 | Import of pandas' extreme timestamps, Parquet's JSON type, and an exponent in a decimal key | [Fixed](bug-import-misreads-rare-values.md) |
 | Import of `BYTE_STREAM_SPLIT` | [Fixed](bug-import-refuses-byte-stream-split.md) |
+| Import reads `deadbeef` in a `BYTES` column as base64 | By reading, as documented. It is valid base64, as are the `AAAA` of zero bytes, so a refusal of hexadecimal digits would reject Lodestar's own output. |
+| Import rounds the integer 2^53 + 1 in a `DOUBLE` column | Breaks no promise: a floating-point column takes the nearest value, as for `0.1`. Only integer and decimal columns are exact. |
 | Stray quotes with the delimiter `\|` | [Fixed](bug-import-later-header-with-other-columns.md) |
 | `?` or `#` in `blob.location` | [Fixed](bug-question-mark-in-blob-location.md) |
 | A hedged upload completes after a purge | [Fixed](bug-hedged-put-revives-purged-table.md) |
