@@ -17,6 +17,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.protocol.WriterToken;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
@@ -459,6 +460,37 @@ class SinkRecoveryIT {
     flink.waitUntilRunning(startJoin("", settings));
 
     cluster.waitForRows(sink, createRows(0, 10, 1));
+  }
+
+  /** The paused branch delivers the order's first version, and its retraction, after the second. */
+  @Test
+  @ExpectedFailure(bug = "flink-selected-metadata-is-outdated", symptom = "the selected offset")
+  void reorderedChangesLeaveTheNewestOffset() {
+    orders.upsertRow(createRow(0, 1));
+    orders.upsertRow(createRow(0, 7));
+    TableEnvironment environment =
+        cluster.createEnvironment(
+            flink.getSettings(Map.of("pipeline.operator-chaining.enabled", "false")));
+    environment.createTemporarySystemFunction("pause_value", PauseValue.class);
+    environment.executeSql(
+        "CREATE TEMPORARY TABLE changes (change_offset BIGINT METADATA FROM 'offset' VIRTUAL) WITH ('table' = '%1$s', 'scan.startup.mode' = 'earliest') LIKE %1$s"
+            .formatted(orders.getInfo().name()));
+    String select = " SELECT id, CAST(change_offset AS INT) FROM changes WHERE ";
+    JobID job =
+        FlinkCluster.submitJob(
+            environment,
+            "INSERT INTO "
+                + sink
+                + select
+                + "pause_value(amount) < 5 UNION ALL"
+                + select
+                + "amount >= 5 ON CONFLICT DO DEDUPLICATE");
+    cluster.waitForRows(sink, Set.of(createRow(0, 1)));
+
+    pauseEnd.complete(true);
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink)).as("the selected offset").containsOnly(createRow(0, 1));
   }
 
   /** Without the description of a Top-N, the first job has the plan of earlier releases. */
