@@ -2,6 +2,7 @@ package io.lodestar.server.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.client.internal.ClientInternals.getContext;
+import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.routing.TableContext;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReaderRoutes {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int MAX_ATTEMPT_COUNT = 5;
 
   private final NodeContext node;
   private final JsonExchanges exchanges;
@@ -99,13 +101,29 @@ final class ReaderRoutes {
             new ReaderRpcs.Selection(TableReference.of(table.getInfo()), readerName));
   }
 
+  /** Repeats an edit whose outcome is unknown. Its version keeps a late copy from applying. */
   private <Q> void editReader(
       HttpCall call, RpcMethod<Q, ReaderRpcs.EditResult> method, LongFunction<Q> newRequest) {
-    long version = callController(call, ReaderRpcs.GET_VERSION, Empty.INSTANCE).version();
-    if (!callController(call, method, newRequest.apply(version)).applied()) {
-      // The conflict may be with an applied copy of this call.
-      throw new HttpException(504, "the reader was edited concurrently; repeat the request");
+    HttpException unknown = null;
+    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    for (int attempt = 0;
+        attempt < MAX_ATTEMPT_COUNT && System.nanoTime() - deadlineNanos < 0;
+        attempt++) {
+      try {
+        long version = callController(call, ReaderRpcs.GET_VERSION, Empty.INSTANCE).version();
+        if (callController(call, method, newRequest.apply(version)).applied()) {
+          return;
+        }
+        // The conflict may be with an applied copy of this call.
+        unknown = new HttpException(504, "the reader was edited concurrently; repeat the request");
+      } catch (HttpException e) {
+        if (e.getStatus() != 504) {
+          throw unknown == null ? e : unknown;
+        }
+        unknown = e;
+      }
     }
+    throw requireNonNull(unknown);
   }
 
   private <Q, R> R callController(HttpCall call, RpcMethod<Q, R> method, Q request) {

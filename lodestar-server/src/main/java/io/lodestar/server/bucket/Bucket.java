@@ -31,12 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class Bucket implements StateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
 
-  /**
-   * Clients retry through a shorter time without a leader, unless their timeout is below the
-   * default.
-   */
-  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(20);
-
   private final class IndexListener implements BucketIndex.Listener {
     @Override
     public Supplier<byte[]> captureState() {
@@ -94,10 +88,9 @@ public final class Bucket implements StateMachine {
   /** Set permanently once the metadata or the log says that the table was dropped. */
   private boolean dropped;
 
-  /** When the last leader that this replica knew stopped leading. */
-  private long leaderlessSinceNanos;
+  /** When this replica last applied an entry, or started. */
+  private long appliedNanos;
 
-  private boolean hadRemoteLeader;
   private boolean awaitingIndexSpace;
   private boolean closed;
 
@@ -106,7 +99,7 @@ public final class Bucket implements StateMachine {
     this.table = table;
     this.bucket = bucket;
     this.replica = replica;
-    leaderlessSinceNanos = context.loop().getNanoTime() - MIN_OUTAGE_NANOS;
+    appliedNanos = context.loop().getNanoTime();
     electionQueue = new ElectionQueue(context.loop());
     changelog = new BucketChangelog(this, context.clock());
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
@@ -352,8 +345,8 @@ public final class Bucket implements StateMachine {
       return;
     }
     Epoch oldEpoch = state.getEpoch();
-    long nowNanos = context.loop().getNanoTime();
-    boolean keepsLog = state.apply(index, payload, nowNanos);
+    appliedNanos = context.loop().getNanoTime();
+    boolean keepsLog = state.apply(index, payload, appliedNanos);
     storeKeys();
     if (!keepsLog || state.getEpoch().number() != oldEpoch.number()) {
       enterEpoch(keepsLog);
@@ -374,7 +367,7 @@ public final class Bucket implements StateMachine {
       leader.onApplied();
     }
     if (batch.changeCount() > 0) {
-      lagMeter.recordChanges(batch.baseOffset(), nowNanos);
+      lagMeter.recordChanges(batch.baseOffset(), appliedNanos);
       context.listener().onChanges(changelog, batch);
     }
   }
@@ -418,7 +411,6 @@ public final class Bucket implements StateMachine {
     BucketLeader stopped = leader;
     if (stopped != null) {
       leader = null;
-      leaderlessSinceNanos = context.loop().getNanoTime();
       earlierIneffectiveWriteCount += stopped.getIneffectiveWriteCount();
       stopped.stop();
       rows.getIndex().setFollower(true);
@@ -428,10 +420,6 @@ public final class Bucket implements StateMachine {
 
   @Override
   public void onLeaderChanged(int leaderId) {
-    if (hadRemoteLeader) {
-      leaderlessSinceNanos = context.loop().getNanoTime();
-    }
-    hadRemoteLeader = hasRemoteLeader();
     if (hasRemoteLeader()) {
       electionQueue.onLeaderElected();
     }
@@ -561,7 +549,8 @@ public final class Bucket implements StateMachine {
       epochStarter.start();
     } else {
       epochStarter = null;
-      leader = new BucketLeader(context, replica, state, rows, table, bucket, followsOutage());
+      leader = new BucketLeader(context, replica, state, rows, table, bucket);
+      leader.startExpiry(getEntryAgeNanos());
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
       proposeMissingFence();
@@ -570,18 +559,12 @@ public final class Bucket implements StateMachine {
     }
   }
 
-  /**
-   * Returns whether calls may have failed for lack of a leader. A recent entry shows that they did
-   * not, except just after a stall: a leader that stalled too may have logged it before it could
-   * restart the keys' ages.
-   */
-  private boolean followsOutage() {
-    long entryAgeMicros =
-        context.clock().readTime().micros() - state.getPosition().timestampMicros();
-    long entryAgeNanos = TimeUnit.MICROSECONDS.toNanos(Math.abs(entryAgeMicros));
-    long leaderlessNanos = context.loop().getNanoTime() - leaderlessSinceNanos;
-    return Math.min(leaderlessNanos, entryAgeNanos) >= MIN_OUTAGE_NANOS
-        || context.stalls().hasLongStallWithin(Math.max(entryAgeNanos, MIN_OUTAGE_NANOS));
+  /** The timestamp dates an entry that was replayed, and the monotonic clock survives a jump. */
+  private long getEntryAgeNanos() {
+    long ageMicros = context.clock().readTime().micros() - state.getPosition().timestampMicros();
+    return Math.max(
+        TimeUnit.MICROSECONDS.toNanos(Math.abs(ageMicros)),
+        context.loop().getNanoTime() - appliedNanos);
   }
 
   private void proposeMissingFence() {

@@ -65,8 +65,7 @@ final class BucketLeader implements Proposer.RunListener {
       LogState state,
       BucketRows rows,
       TableInfo table,
-      int bucket,
-      boolean followsOutage) {
+      int bucket) {
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -91,8 +90,12 @@ final class BucketLeader implements Proposer.RunListener {
     evaluator = workspace.getEvaluator(table.schema());
     initialColumnCount = table.initialColumnCount();
     loggedColumnCount = initialColumnCount + state.getColumns().size();
-    expiry =
-        new ExpiryScheduler(context, state.getSessions(), sessions, entry, proposer, followsOutage);
+    expiry = new ExpiryScheduler(context, state.getSessions(), sessions, entry, proposer);
+  }
+
+  /** Must precede every other proposal. See {@link ExpiryScheduler#start}. */
+  void startExpiry(long entryAgeNanos) {
+    expiry.start(entryAgeNanos);
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
@@ -165,7 +168,7 @@ final class BucketLeader implements Proposer.RunListener {
   /** Called after the state and the index have applied one of this leader's entries. */
   void onApplied() {
     proposer.onApplied(state.getPosition());
-    expiry.scheduleTimers();
+    expiry.onEntryApplied();
     reportUnappliedBytes();
     resume();
   }

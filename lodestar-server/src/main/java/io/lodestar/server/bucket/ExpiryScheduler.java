@@ -15,6 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class ExpiryScheduler {
   private static final long MIN_SESSION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Clients retry through a shorter time without a leader, unless their timeout is below the
+   * default.
+   */
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /**
+   * While keys can expire, a leader logs an entry at least this often, so that a longer gap in the
+   * log is an outage. Elections are no evidence, because their winner may never serve.
+   */
+  private static final long MAX_ENTRY_INTERVAL_NANOS = MIN_OUTAGE_NANOS / 2;
+
   private final EventLoop loop;
   private final StallDetector stalls;
   private final long timeoutNanos;
@@ -31,18 +43,17 @@ final class ExpiryScheduler {
   /** The long stalls for which this leader has restarted the timeouts. */
   private int handledStallCount;
 
+  private long lastEntryNanos;
   private boolean restartsKeyAges;
   private boolean isKeyEntryPending;
   private boolean closed;
 
-  /** {@code followsOutage} is true if repetitions may have failed for lack of a leader. */
   ExpiryScheduler(
       BucketContext context,
       SessionTable table,
       SessionOverlay sessions,
       EntryBuilder entry,
-      Proposer proposer,
-      boolean followsOutage) {
+      Proposer proposer) {
     loop = context.loop();
     timeoutNanos = TimeUnit.MICROSECONDS.toNanos(context.sessionTimeoutMicros());
     this.table = table;
@@ -56,14 +67,31 @@ final class ExpiryScheduler {
       lostSessionTimer =
           loop.schedule(Math.max(0, timeoutNanos - elapsedNanos), this::expireLostSessions);
     }
-    if (followsOutage) {
+  }
+
+  /**
+   * Restarts the timeouts if calls may have failed for lack of a leader. A recent entry shows that
+   * they did not, except just after a stall: a leader that stalled too may have logged it before it
+   * could restart them.
+   */
+  void start(long entryAgeNanos) {
+    lastEntryNanos = loop.getNanoTime() - Math.min(entryAgeNanos, MIN_OUTAGE_NANOS);
+    if (entryAgeNanos >= MIN_OUTAGE_NANOS || stalls.hasLongStallWithin(MIN_OUTAGE_NANOS)) {
       restartTimeouts();
+    }
+    if (restartsKeyAges) {
+      // Any earlier entry would hide the outage from the next leader.
+      expireKeys();
     }
     scheduleTimers();
   }
 
-  /** Must follow each applied entry. */
-  void scheduleTimers() {
+  void onEntryApplied() {
+    lastEntryNanos = loop.getNanoTime();
+    scheduleTimers();
+  }
+
+  private void scheduleTimers() {
     if (closed) {
       return;
     }
@@ -73,12 +101,13 @@ final class ExpiryScheduler {
       sessionTimer =
           loop.schedule(Math.max(MIN_SESSION_INTERVAL_NANOS, delayNanos), this::expireSessions);
     }
-    KeyAges.Sample oldest = table.getKeyAges().getOldest();
-    if (keyTimer == null && oldest != null) {
-      keyTimer =
-          loop.schedule(
-              restartsKeyAges ? 0 : sessions.getKeys().getExpiry().getDelayNanos(oldest),
-              this::expireKeys);
+    if (keyTimer == null && !isKeyEntryPending && canKeysExpire()) {
+      KeyAges.Sample oldest = table.getKeyAges().getOldest();
+      long delayNanos = restartsKeyAges ? 0 : getEntryDelayNanos();
+      if (oldest != null) {
+        delayNanos = Math.min(delayNanos, sessions.getKeys().getExpiry().getDelayNanos(oldest));
+      }
+      keyTimer = loop.schedule(delayNanos, this::expireKeys);
     }
   }
 
@@ -87,6 +116,14 @@ final class ExpiryScheduler {
     Stream.of(lostSessionTimer, sessionTimer, keyTimer)
         .filter(Objects::nonNull)
         .forEach(EventLoop.Timer::cancel);
+  }
+
+  private boolean canKeysExpire() {
+    return table.getKeyAges().getOldest() != null || table.mayLackSessions();
+  }
+
+  private long getEntryDelayNanos() {
+    return Math.max(0, lastEntryNanos + MAX_ENTRY_INTERVAL_NANOS - loop.getNanoTime());
   }
 
   /** Restarts the timeouts if this leader has stalled since the last call, and returns whether. */
@@ -102,7 +139,7 @@ final class ExpiryScheduler {
 
   /** Makes all keys, including lost ones, count as used now, since repetitions may have failed. */
   private void restartTimeouts() {
-    restartsKeyAges = !table.getKeys().isEmpty();
+    restartsKeyAges = canKeysExpire();
     if (keyTimer != null && !isKeyEntryPending) {
       keyTimer.cancel();
       keyTimer = loop.schedule(0, this::expireKeys);
@@ -132,8 +169,13 @@ final class ExpiryScheduler {
     if (logsRestart) {
       entry.addKeyAgeRestart();
     }
+    boolean hasRecords = logsRestart || sessions.getKeys().logExpiry(entry);
+    if (!hasRecords && canKeysExpire() && getEntryDelayNanos() == 0) {
+      sessions.getKeys().getExpiry().logClock(entry);
+      hasRecords = true;
+    }
     proposeExpiry(
-        logsRestart || sessions.getKeys().logExpiry(entry),
+        hasRecords,
         () -> {
           isKeyEntryPending = false;
           keyTimer = null;

@@ -386,7 +386,7 @@ final class LogState {
         }
         case Entries.KEY_CLOCK -> sessions.getKeyAges().recordClock(input.readVarLong(), nowNanos);
         case Entries.KEY_HORIZON -> sessions.getKeyAges().raiseHorizon(input.readVarLong());
-        case Entries.KEY_AGE_RESTART -> sessions.getKeyAges().restart(sessions.getKeys());
+        case Entries.KEY_AGE_RESTART -> sessions.restartKeyAges(nowNanos);
         case Entries.KEY_EXPIRY -> sessions.expireKeys(input.readVarLong(), input.readLong());
         case Entries.FENCE -> fenced = true;
         case Entries.WRITER_TOKEN -> writers.apply(WriterRecord.Token.read(input));

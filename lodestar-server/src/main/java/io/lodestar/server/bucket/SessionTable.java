@@ -165,6 +165,12 @@ final class SessionTable {
     }
   }
 
+  /** Makes all keys count as used, including those that a declared loss may have taken. */
+  void restartKeyAges(long nowNanos) {
+    keyAges.restart(keys);
+    lossNanos = nowNanos;
+  }
+
   /** Must follow {@link #read}, because times of activity are not stored. */
   void restartTimeouts(long nowNanos) {
     lossNanos = nowNanos;

@@ -84,8 +84,7 @@ class PrefetchTest {
         new BucketRows(
             context, index, StoredState.ofEmptyBucket(), createStub(Changelog.class), () -> {});
     rows.updateReadiness();
-    return new BucketLeader(
-        context, createStub(Replica.class), new LogState(), rows, TABLE, 0, false);
+    return new BucketLeader(context, createStub(Replica.class), new LogState(), rows, TABLE, 0);
   }
 
   private Object callIndex(Method method, Object[] arguments) {

@@ -14,6 +14,7 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +79,36 @@ class ExpiryScenarioTest {
     assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
     simulation.getNetwork().heal();
     runSeconds(20);
+
+    assertThat(increment("key")).isEqualTo(original);
+  }
+
+  @Test
+  void keyOutlastsOutageWhoseFirstLeaderNeverServes() {
+    startCluster(3);
+    WriteResult original = increment("key");
+    long groupId = table.getInfo().getGroupId(0);
+    // The followers' key clocks start when they apply the entry.
+    runSeconds(1);
+    cluster.getNodes().forEach(cluster::partitionFromNodes);
+    runSeconds(10);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
+    }
+    runSeconds(5);
+    cluster.getNode(3).kill();
+    List<Replica> replicas =
+        Stream.of(1, 2).map(id -> cluster.getNode(id).findReplica(groupId).orElseThrow()).toList();
+    long lastIndex = replicas.stream().mapToLong(Replica::getLastIndex).max().orElseThrow();
+    simulation.getNetwork().setLatency(Duration.ofMillis(20));
+    simulation.getNetwork().heal();
+    // The follower has the new term's first entry, so only it can succeed the leader.
+    while (replicas.stream().anyMatch(replica -> replica.getLastIndex() <= lastIndex)) {
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    cluster.getNode(replicas.getFirst().getLeaderId()).kill();
+    cluster.getNode(3).start();
+    runSeconds(10);
 
     assertThat(increment("key")).isEqualTo(original);
   }
