@@ -35,19 +35,22 @@ spark = SparkSession.builder.master("local[2]").config(map=settings).getOrCreate
 
 
 def run_stream(
-    table: str, checkpoint: str, options: dict[str, str] | None = None
+    table: str, checkpoint: str, options: dict[str, str] | None = None, **trigger: bool
 ) -> list[dict[str, object]]:
     """Returns the changes that a stream finds after its checkpoint."""
     rows: list[dict[str, object]] = []
-    query = (
+    writer = (
         spark.readStream.options(**options or {})
         .table(f"lodestar.default.{table}_changelog")
         .writeStream.option("checkpointLocation", f"checkpoints/{checkpoint}")
         .foreachBatch(lambda batch, _: rows.extend(row.asDict() for row in batch.collect()))
-        .start()
     )
+    query = (writer.trigger(**trigger) if trigger else writer).start()
     try:
-        query.processAllAvailable()
+        if trigger:
+            query.awaitTermination()
+        else:
+            query.processAllAvailable()
     finally:
         query.stop()
     return rows

@@ -340,7 +340,11 @@ class HistoryLifecycleTest {
     table.store.forEachReachable(table.commit.headName(), reachable::add);
     assertThat(table.store.listAll())
         .containsAll(reachable)
-        .allMatch(name -> reachable.contains(name) || ObjectNames.parseStamp(name) == sequence);
+        .allMatch(
+            name ->
+                reachable.contains(name)
+                    || ObjectNames.parseStamp(name) == sequence
+                    || table.getHead().changelogTable().isNeededByStreams(name));
   }
 
   /** Iceberg's own reader must find existing files with the expected number of rows. */

@@ -6,6 +6,7 @@ import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.IcebergState;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
@@ -90,10 +91,11 @@ public record BlobInspector(BlobStore blobs, TableInfo table) {
           Set<String> reachable = new HashSet<>();
           openStore().forEachReachable(marker.head(), reachable::add);
           List<String> stored = Lists.newArrayList(openStore().listAll());
+          IcebergState changelog = openStore().readHead(marker.head()).changelogTable();
           return stored.containsAll(reachable)
               && stored.stream()
                   .filter(name -> ObjectNames.parseStamp(name) < marker.sequence())
-                  .allMatch(reachable::contains);
+                  .allMatch(name -> reachable.contains(name) || changelog.isNeededByStreams(name));
         });
   }
 

@@ -302,6 +302,33 @@ class EngineResultsIT {
   }
 
   @Test
+  void dataFrameOfViewFollowsLaterCommits() throws IOException {
+    Table table = createTable("prices", "id BIGINT, price INT");
+    evaluate("(empty := spark.table('lodestar.default.prices')).limit(0)");
+    commitRow(table, Row.of("id", 1L).withValue("price", 100));
+    evaluate("(current := spark.table('lodestar.default.prices')).limit(0)");
+    evaluate("(tiered := spark.table('lodestar.default.`prices@tiered`')).limit(0)");
+    commitRow(table, Row.of("id", 1L).withValue("price", 200));
+
+    assertThat(evaluate("empty.select('price')")).hasToString("[{\"price\":200}]");
+    assertThat(evaluate("current.select('price')")).hasToString("[{\"price\":200}]");
+    assertThat(evaluate("tiered.select('price')")).hasToString("[{\"price\":100}]");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "spark-available-now-fails-after-64-commits",
+      symptom = "Cannot load current offset|older commits are not listed")
+  void availableNowStreamResumesFromRecentCheckpoint() throws IOException {
+    Table table = createTable("periodic", "id BIGINT");
+    for (int start = 0; start < 70; start += 35) {
+      commitIds(table, start, start + 35);
+
+      assertThat(fetchIds("run_stream('periodic', 'periodic', availableNow=True)")).hasSize(35);
+    }
+  }
+
+  @Test
   void streamsOmitNoCommit() throws IOException {
     Table table = createTable("events", "id BIGINT");
     assertThat(fetchIds("run_stream('events', 'empty')")).isEmpty();

@@ -39,6 +39,9 @@ public final class IcebergTables {
   private static final String UNREADABLE_LOCATION =
       "older commits are not listed - read them in batch, and set stream-from-timestamp to the time of a recent commit";
 
+  private static final String LOST_LOCATION =
+      "commits of this time were lost and repaired - read the changelog in batch, and set stream-from-timestamp to the time of a later commit";
+
   private IcebergTables() {}
 
   /**
@@ -52,14 +55,21 @@ public final class IcebergTables {
 
   /**
    * Returns the table metadata of {@code kind}, with the current snapshot and those that were
-   * superseded after {@code supersededAfterMillis}. Snapshots name no schema, so that all of them
-   * are read with {@code schema}.
+   * superseded after {@code supersededAfterMillis}. A changelog also lists those at which a stream
+   * that was caught up then can be. Snapshots name no schema, so that all of them are read with
+   * {@code schema}.
    */
   public static ObjectNode createMetadata(
       TableStore store, Head head, TableKind kind, Schema schema, long supersededAfterMillis) {
     ObjectNode metadata =
         createMetadata(
-            store, head, kind, schema, kind.getState(head).snapshots(), supersededAfterMillis);
+            store,
+            head,
+            kind,
+            schema,
+            kind.getState(head).snapshots(),
+            supersededAfterMillis,
+            /* servesStreams= */ kind == TableKind.CHANGELOG);
     if (kind == TableKind.SNAPSHOT && head.needsIcebergUpgrade()) {
       // Keeps engines from answering min and max from the inexact bounds of these manifests.
       metadata.withObjectProperty("properties").put("write.metadata.metrics.default", "counts");
@@ -73,7 +83,8 @@ public final class IcebergTables {
       TableKind kind,
       Schema schema,
       List<IcebergState.Snapshot> snapshots,
-      long supersededAfterMillis) {
+      long supersededAfterMillis,
+      boolean servesStreams) {
     PartitionSpec spec = kind.createSpec(schema);
     ObjectNode metadata = JsonNodeFactory.instance.objectNode();
     metadata.put("format-version", IcebergWriter.FORMAT_VERSION);
@@ -99,6 +110,11 @@ public final class IcebergTables {
     while (firstIndex > 0 && snapshots.get(firstIndex).timestampMillis() > supersededAfterMillis) {
       firstIndex--;
     }
+    // The data files of earlier snapshots may be collected, so no time selects them.
+    int firstLoggedIndex = firstIndex;
+    if (servesStreams) {
+      firstIndex = new IcebergState(null, snapshots).findLastAppend(firstIndex);
+    }
     if (kind == TableKind.CHANGELOG && (firstIndex > 0 || mayLackEarlierSnapshots(snapshots))) {
       snapshotNodes.add(
           createSnapshot(
@@ -107,15 +123,25 @@ public final class IcebergTables {
     for (int index = firstIndex; index < snapshots.size(); index++) {
       boolean current = index == snapshots.size() - 1;
       IcebergState.Snapshot snapshot = snapshots.get(index);
-      ObjectNode node = createSnapshot(snapshot, store.getLocation(snapshot.manifestList()));
+      ObjectNode node =
+          createSnapshot(
+              snapshot,
+              snapshot.marksLostCommits()
+                  ? LOST_LOCATION
+                  : store.getLocation(snapshot.manifestList()));
       if (!snapshotNodes.isEmpty()) {
         node.set(
             "parent-snapshot-id", snapshotNodes.get(snapshotNodes.size() - 1).get("snapshot-id"));
       }
       snapshotNodes.add(node);
-      log.addObject()
-          .put("timestamp-ms", snapshot.timestampMillis())
-          .put("snapshot-id", snapshot.id());
+      if (index >= firstLoggedIndex) {
+        // Lost commits can have any time after the snapshot before them.
+        long startMillis =
+            snapshot.marksLostCommits() && index > 0
+                ? snapshots.get(index - 1).timestampMillis() + 1
+                : snapshot.timestampMillis();
+        log.addObject().put("timestamp-ms", startMillis).put("snapshot-id", snapshot.id());
+      }
       if (current) {
         node.withObjectProperty("summary")
             .put(END_OFFSETS_PROPERTY, Longs.join(",", kind.getEndOffsets(head)));

@@ -165,8 +165,15 @@ public final class IcebergWriter {
             manifests.stream().mapToLong(Manifest::countFiles).sum(),
             manifests.stream().mapToLong(Manifest::countRows).sum(),
             getSnapshotId(sequence)));
-    if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
-      snapshots.removeFirst();
+    while (snapshots.size() > MAX_SNAPSHOT_COUNT) {
+      // The stream of a quiet table stays at an append, however many other snapshots follow it.
+      IcebergState.Snapshot second = snapshots.get(1);
+      boolean keepsFirst =
+          kind == TableKind.CHANGELOG
+              && snapshots.getFirst().addsChanges()
+              && !second.addsChanges()
+              && !second.marksLostCommits();
+      snapshots.remove(keepsFirst ? 1 : 0);
     }
     return new IcebergState(null, snapshots);
   }
@@ -184,7 +191,13 @@ public final class IcebergWriter {
             store.getBlobName(name),
             Json.encode(
                 IcebergTables.createMetadata(
-                    store, head, kind, schema, snapshots, Long.MAX_VALUE)));
+                    store,
+                    head,
+                    kind,
+                    schema,
+                    snapshots,
+                    Long.MAX_VALUE,
+                    /* servesStreams= */ false)));
     return new IcebergState(name, snapshots);
   }
 

@@ -27,7 +27,8 @@ import org.apache.iceberg.types.Types;
  * the later changes that no later change names as its previous offset. A view of versions keeps the
  * replaced rows too, each with the interval in which it was current. The SQL is generated anew for
  * each request. It pins both tables to one commit by the names {@code TABLE@SEQUENCE@UUID}, because
- * Spark cannot resolve an unqualified name with {@code VERSION AS OF} in a view.
+ * Spark cannot resolve an unqualified name with {@code VERSION AS OF} in a view. The exception is
+ * the changelog of {@link #ofLatestRows}.
  */
 public final class RowsView {
   /** The end of the base from which a bucket is replayed; zeros if there is none. */
@@ -44,6 +45,8 @@ public final class RowsView {
 
   private final int[] buckets;
 
+  private final boolean followsChangelog;
+
   private RowsView(
       RangeIndex index,
       TableKind baseKind,
@@ -58,7 +61,8 @@ public final class RowsView {
         endOffsets,
         maxTimestamp,
         validFromTimestamp,
-        IntStream.range(0, endOffsets.length).toArray());
+        IntStream.range(0, endOffsets.length).toArray(),
+        /* followsChangelog= */ false);
   }
 
   private RowsView(
@@ -68,7 +72,9 @@ public final class RowsView {
       long[] endOffsets,
       long maxTimestamp,
       OptionalLong validFromTimestamp,
-      int[] buckets) {
+      int[] buckets,
+      boolean followsChangelog) {
+    this.followsChangelog = followsChangelog;
     this.validFromTimestamp = validFromTimestamp;
     this.buckets = buckets;
     this.index = index;
@@ -90,6 +96,15 @@ public final class RowsView {
         tiered.offsets(),
         Longs.max(tiered.timestamps()),
         OptionalLong.empty());
+  }
+
+  /**
+   * Like {@link #ofTieredRows}, but the SQL also replays the changes of later commits, as {@link
+   * ViewRefresh} describes. The properties name only this commit.
+   */
+  public static RowsView ofLatestRows(RangeIndex index) {
+    RowsView view = ofTieredRows(index);
+    return view.copyWith(view.buckets, /* newFollowsChangelog= */ true);
   }
 
   /**
@@ -138,8 +153,19 @@ public final class RowsView {
 
   /** Returns the view of only {@code newBuckets}, which are distinct. */
   public RowsView selectBuckets(int[] newBuckets) {
+    return copyWith(newBuckets, followsChangelog);
+  }
+
+  private RowsView copyWith(int[] newBuckets, boolean newFollowsChangelog) {
     return new RowsView(
-        index, baseKind, starts, endOffsets, maxTimestamp, validFromTimestamp, newBuckets);
+        index,
+        baseKind,
+        starts,
+        endOffsets,
+        maxTimestamp,
+        validFromTimestamp,
+        newBuckets,
+        newFollowsChangelog);
   }
 
   private static void checkTiered(RangeIndex index, long[] endOffsets, long maxTimestamp) {
@@ -260,7 +286,9 @@ public final class RowsView {
         buckets.length < endOffsets.length
             ? " AND _bucket IN (" + Ints.join(",", buckets) + ")"
             : "";
-    return "`%s` WHERE %s%s".formatted(getPinnedName(table, kind), condition, bucketCondition);
+    String suffix = followsChangelog && kind == TableKind.CHANGELOG ? ViewRefresh.SUFFIX : "";
+    return "`%s%s` WHERE %s%s"
+        .formatted(getPinnedName(table, kind), suffix, condition, bucketCondition);
   }
 
   private String getPinnedName(TableInfo table, TableKind kind) {
@@ -277,6 +305,13 @@ public final class RowsView {
 
   /** The offsets select the changes. The timestamps only prune files. */
   private String formatChangesCondition() {
+    if (followsChangelog) {
+      long[] bounds = ViewRefresh.estimateMinTimestamps(index.getHead());
+      return "_timestamp >= TIMESTAMP '%s' AND _offset >= %s"
+          .formatted(
+              formatTime(IntStream.of(buckets).mapToLong(bucket -> bounds[bucket]).min().orElse(0)),
+              formatBucketOffset(getBaseOffsets()));
+    }
     OptionalLong minTimestamp = findMinTimestamp();
     if (minTimestamp.isEmpty()) {
       return "false";

@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.ExternalPins;
+import io.lodestar.history.metadata.IcebergState;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the objects that are stamped below {@code fence} and reachable neither from {@code head}
- * nor from one of {@code pinnedHeads}.
+ * nor from one of {@code pinnedHeads}, except the manifests that caught-up streams need.
  *
  * <p>The controller issues it only when no such object can be committed any more, and {@code head}
  * has had a marker for longer than a plan lives. Both stay true, so a task that is delayed for any
@@ -56,6 +57,7 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
                   location);
               store.forEachReachable(pinnedHead, name -> reachable.add(hashName(name)));
             });
+    IcebergState changelog = store.readHead(head).changelogTable();
     Iterable<String> garbage =
         Iterables.filter(
             store.listAll(),
@@ -63,7 +65,8 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
               long stamp = ObjectNames.parseStamp(name);
               return stamp != ObjectNames.NO_STAMP
                   && stamp < fence
-                  && !reachable.contains(hashName(name));
+                  && !reachable.contains(hashName(name))
+                  && !changelog.isNeededByStreams(name);
             });
     List<String> markers = new ArrayList<>();
     List<String> possibleInputs = new ArrayList<>();

@@ -16,6 +16,7 @@ import io.lodestar.history.blob.S3Options;
 import io.lodestar.history.iceberg.IcebergTables;
 import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.iceberg.TableKind;
+import io.lodestar.history.iceberg.ViewRefresh;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
@@ -50,7 +51,9 @@ public final class IcebergCatalog implements HttpHandler {
   private static final long MAX_SEQUENCE = 999_999_999_999L;
   private static final Pattern TABLE_SYNTAX =
       Pattern.compile(
-          "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12}|[1-8]\\d{18})(?:@([-0-9a-f]{36}))?)?");
+          "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12}|[1-8]\\d{18})(?:@([-0-9a-f]{36})("
+              + ViewRefresh.SUFFIX
+              + ")?)?)?");
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -165,8 +168,13 @@ public final class IcebergCatalog implements HttpHandler {
                   sequence == null
                       ? reader.openIndex(table)
                       : findCommit(reader, table, Long.parseLong(sequence)));
+      if (index == null && parts.group(4) != null) {
+        throw newOutdatedViewException(table, "commit " + sequence + " is not stored any more");
+      }
       if (index != null) {
-        if (!name.contains("@")) {
+        if (parts.group(5) != null && kind == TableKind.CHANGELOG) {
+          index = refreshChangelog(table, index);
+        } else if (!name.contains("@")) {
           checkLag(name, table, index);
         }
         long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
@@ -181,6 +189,39 @@ public final class IcebergCatalog implements HttpHandler {
         404,
         "NoSuchTableException",
         "Table does not exist: " + name + (isView(call, name) ? "; " + describeView(name) : ""));
+  }
+
+  /** Returns the changelog with which the SQL of the commit {@code pinned} gives current rows. */
+  private RangeIndex refreshChangelog(TableInfo table, RangeIndex pinned) {
+    RangeIndex found = requireNonNull(readHistory(reader -> reader.openIndex(table)));
+    RangeIndex latest = found.getHead().sequence() > pinned.getHead().sequence() ? found : pinned;
+    checkLag(table.name(), table, latest);
+    var refresh = new ViewRefresh(pinned.getHead(), latest);
+    long cutoffMicros =
+        LagCheck.computeCutoffMicros(
+            node.config().get(Settings.TIERING_INTERVAL), node.clock().readTime().micros());
+    RangeIndex index =
+        readHistory(
+            _ -> {
+              if (refresh.canReplayLatest()) {
+                return latest;
+              }
+              return refresh.isPinnedCompleteBefore(cutoffMicros) ? pinned : null;
+            });
+    if (index == null) {
+      throw newOutdatedViewException(
+          table,
+          "commit %d is stale, and the later changes cannot be replayed on it"
+              .formatted(pinned.getHead().sequence()));
+    }
+    return index;
+  }
+
+  /** Not a 404, whose message Spark discards. */
+  private static CatalogException newOutdatedViewException(TableInfo table, String reason) {
+    return CatalogException.newBadRequest(
+        "the view of '%s' is outdated: %s; create the DataFrame or query again"
+            .formatted(table.name(), reason));
   }
 
   private static @Nullable RangeIndex findCommit(
@@ -229,13 +270,16 @@ public final class IcebergCatalog implements HttpHandler {
             .map(time -> AsOfPosition.resolve(client.get(), table, time))
             .toList();
     RangeIndex index = requireNonNull(readHistory(reader -> reader.openIndex(table)));
+    RowsView view;
     if (parts.position() == null) {
       checkLag(table.name(), table, index);
+      view = RowsView.ofLatestRows(index);
+    } else {
+      view =
+          positions.isEmpty()
+              ? RowsView.ofTieredRows(index)
+              : AsOfPosition.createView(index, positions);
     }
-    RowsView view =
-        positions.isEmpty()
-            ? RowsView.ofTieredRows(index)
-            : AsOfPosition.createView(index, positions);
     return createResponse(
         index,
         TableKind.CHANGELOG,

@@ -19,6 +19,12 @@ public final class LagCheck {
 
   private LagCheck() {}
 
+  /** Returns the time before which a current result must have every change. */
+  static long computeCutoffMicros(Duration tieringInterval, long nowMicros) {
+    Duration maxLag = Comparators.max(PROMISED_LAG, tieringInterval.multipliedBy(2));
+    return nowMicros - TimeUnit.MICROSECONDS.convert(maxLag);
+  }
+
   /**
    * Fails with {@link LodestarException} unless {@code tiered} is within the promised lag. History
    * alone cannot tell an idle bucket from a stalled one, so the leaders of the buckets without a
@@ -26,8 +32,7 @@ public final class LagCheck {
    */
   public static CompletableFuture<Void> verifyLag(
       TableContext table, Frontier tiered, Duration tieringInterval, long nowMicros) {
-    Duration maxLag = Comparators.max(PROMISED_LAG, tieringInterval.multipliedBy(2));
-    long cutoffMicros = nowMicros - TimeUnit.MICROSECONDS.convert(maxLag);
+    long cutoffMicros = computeCutoffMicros(tieringInterval, nowMicros);
     Map<Integer, Long> tieredOffsets = new TreeMap<>();
     for (int bucket = 0; bucket < tiered.offsets().length; bucket++) {
       if (tiered.timestamps()[bucket] < cutoffMicros) {

@@ -6,6 +6,7 @@ import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.iceberg.IcebergTables;
 import io.lodestar.history.maintenance.EarlierCommits;
 import io.lodestar.history.maintenance.SegmentRecovery;
 import io.lodestar.history.metadata.ChangelogFile;
@@ -57,7 +58,13 @@ record HeadSubstitute(Head parent, List<ChangelogFile> files) {
                               .rewriteRanges(
                                   SegmentRecovery.listRanges(
                                       earlier.tiered().offsets(), lost.tieredOffsets())))
-                  .thenApply(files -> new HeadSubstitute(parent, files));
+                  .thenApply(
+                      files ->
+                          new HeadSubstitute(
+                              files.isEmpty()
+                                  ? parent
+                                  : markLostCommits(context, publisher, parent),
+                              files));
             })
         .exceptionally(
             failure -> {
@@ -68,6 +75,15 @@ record HeadSubstitute(Head parent, List<ChangelogFile> files) {
                           publisher.getStore().getLocation(lost.head()),
                           RpcException.from(failure).getMessage()));
             });
+  }
+
+  /** The id is that of no commit, so that a stream which has read a lost one cannot continue. */
+  private static Head markLostCommits(LeaderContext context, TablePublisher publisher, Head head) {
+    long id = IcebergTables.getSnapshotId(publisher.getStore(), -head.sequence());
+    return head.withIcebergTables(
+        head.changelogTable().withLostCommits(head.sequence(), context.getTimeMicros() / 1000, id),
+        head.snapshotTable(),
+        head.basesTable());
   }
 
   /**

@@ -1,0 +1,11 @@
+# A Spark stream with `Trigger.AvailableNow` fails 64 commits after its first run
+
+Status: open.
+
+- **Found by** an independent tester (a model) of the clients and connectors.
+- **Symptom:** Repeated runs with one checkpoint fail with `Cannot load current offset` or `older commits are not listed`, although the checkpoint is ten commits old. No change is returned wrongly.
+- **Cause:** In Iceberg 1.12, `SparkMicroBatchStream.prepareForTriggerAvailableNow` walks from the checkpoint's initial offset, not from its last one, and opens the manifests of every append since. The catalog lists 64 commits. By that code, any Iceberg table fails in this way once that snapshot expires.
+- **Why the catalog cannot fix it:** Its requests do not name the initial snapshot, which can be any commit, so it would have to list all commits forever: up to 17,000 a day. Listing them as empty appends would also make a stream that is really behind skip their changes. The asynchronous planner starts from the same offset.
+- **Not tried:** Overwriting the initial offset in the user's checkpoint from the Python package, which would help only PySpark. The fix belongs in Iceberg's Spark source.
+- **Workaround:** `Trigger.Once`, or the default trigger with `processAllAvailable`.
+- **Test:** `EngineResultsIT.availableNowStreamResumesFromRecentCheckpoint` is the expected failure.
