@@ -106,6 +106,7 @@ class DropIT {
         assertThat(response.statusCode()).as(response.body()).isIn(200, 503, 504);
         assertThat(response.body()).doesNotContain("was dropped", "first");
       }
+      assertThat(postBody(http, "lookup", KEY).join().statusCode()).isEqualTo(200);
     }
   }
 

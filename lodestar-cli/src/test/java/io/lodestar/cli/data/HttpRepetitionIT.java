@@ -40,21 +40,40 @@ class HttpRepetitionIT {
     cluster.close();
   }
 
-  @Test
-  void repetitionThroughPausedGatewayDoesNotApplyTwice() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repetitionThroughPausedGatewayDoesNotApplyTwice(boolean isPipelined) throws Exception {
     startCluster(3, "1s");
     try (Socket socket = connectToNode(3)) {
       socket.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
       cluster.pauseNode(3);
       assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      if (isPipelined) {
+        // The gateway stops reading within the second body, until it has served the first request.
+        String body = "{\"id\":1}" + " ".repeat(40_000);
+        String lookup =
+            "POST /v1/tables/items/lookup HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(body.length(), body);
+        socket.getOutputStream().write(lookup.repeat(2).getBytes(UTF_8));
+      }
       sendRequest(socket, "write", "key", INCREMENT);
       String otherIncrement = INCREMENT.replace("\"id\":1", "\"id\":2");
       // A later key shows the expiry. Each poll renews it, so the interval exceeds its retention.
       while (postWrite("write", "later", otherIncrement).contains("\"offset\":1")) {
         Thread.sleep(Duration.ofSeconds(6));
       }
-      cluster.resumeNode(3);
+      if (isPipelined) {
+        cluster.pauseNode(1);
+        cluster.pauseNode(2);
+        cluster.resumeNode(3);
+        // The repetition is read long after the gateway's pause has ended.
+        Thread.sleep(Duration.ofSeconds(4));
+        cluster.resumeNode(1);
+        cluster.resumeNode(2);
+      } else {
+        cluster.resumeNode(3);
+      }
 
       assertThat(readResponse(socket)).containsPattern("HTTP/1.1 50[34]|\"offset\":0");
     }

@@ -1,6 +1,5 @@
 package io.lodestar.server.concurrent;
 
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -15,41 +14,39 @@ public final class StallDetector {
   /** With a shorter stall and a short election, a call with the default timeout still succeeds. */
   private static final long MIN_LONG_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Within this many ticks after a stall, the process has read the input that was waiting. */
-  private static final int RECENT_TICK_COUNT = 5;
+  /** A tick that is later than this has stalled. */
+  private static final long MAX_TICK_INTERVAL_NANOS = TICK_NANOS + TICK_NANOS / 5;
 
   private final LongSupplier nanoClock;
-
-  /** The times of the recent ticks, newest first. */
-  private final long[] tickNanos = new long[RECENT_TICK_COUNT];
-
+  private long tickNanos;
+  private long pastStallNanos;
   private int longStallCount;
   private long longStallEndNanos;
 
   public StallDetector(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    Arrays.fill(tickNanos, nanoClock.getAsLong());
+    tickNanos = nanoClock.getAsLong();
   }
 
   public synchronized void recordTick() {
     long nowNanos = nanoClock.getAsLong();
-    if (nowNanos - tickNanos[0] >= MIN_LONG_STALL_NANOS) {
+    if (nowNanos - tickNanos >= MIN_LONG_STALL_NANOS) {
       longStallCount++;
       longStallEndNanos = nowNanos;
     }
-    System.arraycopy(tickNanos, 0, tickNanos, 1, RECENT_TICK_COUNT - 1);
-    tickNanos[0] = nowNanos;
+    pastStallNanos += Math.max(0, nowNanos - tickNanos - MAX_TICK_INTERVAL_NANOS);
+    tickNanos = nowNanos;
   }
 
-  /** Returns for how long stalls may have delayed input that is read now, to within one tick. */
-  public synchronized long getRecentStallNanos() {
-    long elapsedNanos = nanoClock.getAsLong() - tickNanos[RECENT_TICK_COUNT - 1];
-    return Math.max(0, elapsedNanos - RECENT_TICK_COUNT * TICK_NANOS);
+  /** Returns the duration of all stalls so far, each to within one tick. */
+  public synchronized long getTotalStallNanos() {
+    return pastStallNanos
+        + Math.max(0, nanoClock.getAsLong() - tickNanos - MAX_TICK_INTERVAL_NANOS);
   }
 
   /** Includes a stall whose overdue tick has not run yet. */
   public synchronized int countLongStalls() {
-    if (nanoClock.getAsLong() - tickNanos[0] >= MIN_LONG_STALL_NANOS) {
+    if (nanoClock.getAsLong() - tickNanos >= MIN_LONG_STALL_NANOS) {
       recordTick();
     }
     return longStallCount;

@@ -5,54 +5,66 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds how long input has waited in the kernel, as it does while the process is paused. An
- * idempotency key may have expired meanwhile.
+ * idempotency key may have expired meanwhile. Each call concerns the event loop that makes it.
  */
 final class ArrivalClock implements SelectStrategy {
-  private final long startNanos = System.nanoTime();
-  private final List<StallDetector> loopStalls = new CopyOnWriteArrayList<>();
-  private final ThreadLocal<Long> idleNanos = ThreadLocal.withInitial(() -> startNanos);
+  /** A time at which a socket had no input, and the loop's total stall until then. */
+  record Mark(long nanos, long stallNanos) {}
+
+  private static final class LoopState {
+    final StallDetector stalls = new StallDetector(System::nanoTime);
+    Mark idleMark = new Mark(System.nanoTime(), 0);
+  }
+
+  private final ThreadLocal<LoopState> states = ThreadLocal.withInitial(LoopState::new);
 
   /** {@code loops} must use this object as their {@link SelectStrategy}. */
   void startStallDetectors(EventLoopGroup loops) {
     for (EventExecutor loop : loops) {
-      var stalls = new StallDetector(System::nanoTime);
-      loopStalls.add(stalls);
       var unused =
           loop.scheduleWithFixedDelay(
-              stalls::recordTick, 0, StallDetector.TICK_NANOS, TimeUnit.NANOSECONDS);
+              () -> states.get().stalls.recordTick(),
+              0,
+              StallDetector.TICK_NANOS,
+              TimeUnit.NANOSECONDS);
     }
   }
 
   @Override
   public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
-    long nowNanos = System.nanoTime();
+    LoopState state = states.get();
+    var mark = new Mark(System.nanoTime(), state.stalls.getTotalStallNanos());
     int readyCount = selectNow.get();
     if (hasTasks || readyCount > 0) {
       return readyCount;
     }
-    idleNanos.set(nowNanos);
+    state.idleMark = mark;
     return SELECT;
   }
 
-  /** Returns when no channel that the calling event loop was reading had any input. */
-  long getIdleNanos() {
-    return idleNanos.get();
+  /** Returns when no channel that the loop was reading had any input. */
+  Mark getIdleMark() {
+    return states.get().idleMark;
+  }
+
+  /** Returns a mark for a connection that another loop has dated to {@code minConnectNanos}. */
+  Mark markConnection(long minConnectNanos) {
+    long arrivalNanos = getMinArrivalNanos(getIdleMark());
+    long nanos = minConnectNanos - arrivalNanos < 0 ? minConnectNanos : arrivalNanos;
+    return new Mark(nanos, states.get().stalls.getTotalStallNanos() - (System.nanoTime() - nanos));
   }
 
   /**
-   * Dates the input that is read now, which arrived after {@code emptyNanos}. Every loop's stalls
-   * count, since another may have accepted the connection.
+   * Dates the input that is read now from a socket that was empty at {@code mark}. The mark alone
+   * would be too old for a socket that always has input. A stall counts twice, for its backlog.
    */
-  long getMinArrivalNanos(long emptyNanos) {
+  long getMinArrivalNanos(Mark mark) {
     long nowNanos = System.nanoTime();
-    long stallNanos =
-        loopStalls.stream().mapToLong(StallDetector::getRecentStallNanos).max().orElseThrow();
-    return nowNanos - Math.min(stallNanos, nowNanos - emptyNanos);
+    long stallNanos = states.get().stalls.getTotalStallNanos() - mark.stallNanos();
+    return nowNanos - Math.min(2 * stallNanos, nowNanos - mark.nanos());
   }
 }

@@ -36,19 +36,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   /** The head and the body of a small request do not pause reading. */
   private static final int MAX_QUEUED_COUNT = 2;
 
+  /**
+   * A client holds its first request back during the TLS handshake, for which Netty allows this.
+   */
+  private static final long MAX_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Channel channel;
   private final ConnectionLimiter limiter;
   private final Duration timeout;
   private final ArrivalClock arrivalClock;
 
-  /** The unread requests arrived after this time. Used on the event loop, like the next field. */
-  private long emptyNanos;
+  /** The unread requests arrived after this mark. Used on the event loop, like the next field. */
+  private ArrivalClock.Mark emptyMark;
 
-  /**
-   * Since when the loop has been waiting for more input. Null while reading is paused, and before
-   * the first request, which may have waited for the TLS handshake.
-   */
-  private @Nullable Long readingNanos;
+  /** From when an idle loop shows that the socket is empty. Null while reading is paused. */
+  private @Nullable Long readingNanos = System.nanoTime() + MAX_HANDSHAKE_NANOS;
 
   /** The earliest arrival time of each queued request. */
   private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
@@ -67,7 +69,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
       Duration timeout,
       ArrivalClock arrivalClock,
       long minConnectNanos) {
-    emptyNanos = minConnectNanos;
+    emptyMark = arrivalClock.markConnection(minConnectNanos);
     this.arrivalClock = arrivalClock;
     this.channel = channel;
     this.limiter = limiter;
@@ -164,11 +166,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
         return;
       }
       if (message instanceof HttpRequest) {
-        long idleNanos = arrivalClock.getIdleNanos();
-        if (readingNanos != null && idleNanos - readingNanos > 0) {
-          emptyNanos = idleNanos;
+        ArrivalClock.Mark idleMark = arrivalClock.getIdleMark();
+        if (readingNanos != null && idleMark.nanos() - readingNanos > 0) {
+          emptyMark = idleMark;
         }
-        arrivalNanos.add(arrivalClock.getMinArrivalNanos(emptyNanos));
+        arrivalNanos.add(arrivalClock.getMinArrivalNanos(emptyMark));
       }
       messages.add((HttpObject) message);
       if (messages.size() > MAX_QUEUED_COUNT) {

@@ -93,7 +93,9 @@ final class HttpListener implements AutoCloseable {
                 new ChannelInboundHandlerAdapter() {
                   @Override
                   public void channelRead(ChannelHandlerContext context, Object accepted) {
-                    ((Channel) accepted).attr(MIN_CONNECT_NANOS).set(arrivals.getIdleNanos());
+                    ((Channel) accepted)
+                        .attr(MIN_CONNECT_NANOS)
+                        .set(arrivals.getMinArrivalNanos(arrivals.getIdleMark()));
                     context.fireChannelRead(accepted);
                   }
                 })
