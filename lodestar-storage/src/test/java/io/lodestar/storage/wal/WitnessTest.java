@@ -255,6 +255,23 @@ class WitnessTest {
     assertThat(fixture.wal.hasLostData()).isTrue();
   }
 
+  @Test
+  @ExpectedFailure(bug = "backup-from-before-move-serves", symptom = "the loss is not detected")
+  void backupFromBeforeMoveHasLostData() throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    MemoryDisk backup = fixture.disk.copy();
+    openAtPath("/shm/moved");
+    markCurrent(fixture);
+    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
+    fixture.sync();
+
+    fixture.disk = backup;
+    openAtPath("/shm/third");
+
+    assertThat(fixture.wal.hasLostData()).as("the loss is not detected").isTrue();
+  }
+
   /** Appends to a copy of the WAL, and then opens the original again. */
   private void runOnCopy(Witness witness) throws IOException {
     openAtOriginalPath();
