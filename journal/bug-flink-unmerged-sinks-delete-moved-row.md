@@ -6,13 +6,17 @@ Status: open.
 
 **Cause.** Flink merges sinks only if their options, columns, changelog modes and need for a materializer are equal. Otherwise each statement has its own writer, and one's delete can follow the other's insert.
 
+**Partial fix.** `SinkGroup` passes the rows of all such sinks to one writer, which keeps each statement's row of a key in keyed state. The other writers get no rows.
+
+**What remains.** The cases in which [the manual](../docs/flink.md#statement-sets) says that writers stay separate. The main one is a savepoint of an earlier release: the shared writer changes the generated operator ids, so that job keeps its plan.
+
 **Other attempts.** All were rejected by reading.
 
 | Option | Result |
 |---|---|
 | Refusing the statement set | Stops jobs whose statements never share a key, which are right |
-| Deleting only if the row has the retracted values | Misses deletes, because buffers skip intermediate values, and is still wrong for equal values |
-| Deleting only the version that the sink wrote | Needs each key's offset in keyed state, which the writer lacks |
-| Passing all inputs to one writer | Changes the operator ids of savepoints |
+| Deleting only the values or the version that the sink wrote | If a row moves from A to B and back, and B lags, B overwrites A's row and then deletes its own. No condition on one writer's operations prevents both. |
 
-**Test.** `UnsafeOptionsIT.rowThatMovesBetweenStatementsOfSeparateSinksStays` is expected to fail.
+**Tests.** In `UnsafeOptionsIT`, `rowThatMovesBetweenStatementsOfSeparateSinksStays` and `rowsThatMoveBetweenSeparateSinksStayAlsoAfterRescaling` cover the fix, and `savepointOfSeparateWritersResumes` guards the plan. `rowThatMovesBetweenSeparateWritersStays` is expected to fail.
+
+**Cost.** A shuffle, and a stored row per key and statement, also if the statements never share a key. A filter that shares a writer with a join waits for checkpoints too.

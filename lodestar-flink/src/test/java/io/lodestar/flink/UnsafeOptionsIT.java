@@ -231,21 +231,29 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).isEqualTo(expected);
   }
 
-  /**
-   * The join's sink holds the retraction, here until the drain, and the other sink has no buffer.
-   */
+  /** A writer of its own would hold the join's retraction until the drain. */
+  @Test
+  void rowThatMovesBetweenStatementsOfSeparateSinksStays() {
+    checkMoveFromJoinToFilter("");
+  }
+
+  /** The option gives the plan of a job that resumes a savepoint of an earlier release. */
   @Test
   @ExpectedFailure(
       bug = "flink-unmerged-sinks-delete-moved-row",
       symptom = "the rows after the move")
-  void rowThatMovesBetweenStatementsOfSeparateSinksStays() {
+  void rowThatMovesBetweenSeparateWritersStays() {
+    checkMoveFromJoinToFilter("/*+ OPTIONS('sink.shared-writer' = 'false') */");
+  }
+
+  private void checkMoveFromJoinToFilter(String hint) {
     JobID job =
         submitStatement(
             "EXECUTE STATEMENT SET BEGIN %s; %s; END"
                 .formatted(
                     formatInsert(
                         "SELECT o.id, p.sku FROM timed_changes o JOIN products p ON p.id = o.sku WHERE o.sku < 5 ON CONFLICT DO DEDUPLICATE"),
-                    formatInsert("SELECT id, sku FROM timed_changes WHERE sku >= 5")),
+                    formatInsert(hint + " SELECT id, sku FROM timed_changes WHERE sku >= 5")),
             Map.of("parallelism.default", "1"));
     waitForSinkRow(1);
 
@@ -256,6 +264,67 @@ class UnsafeOptionsIT {
         () -> !cluster.scanRows(sink.getInfo().name()).contains(FIRST_ROW));
 
     assertThat(drainJob(job)).as("the rows after the move").containsOnly(createRow(1, 7), LAST_ROW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%1$s SELECT o.id, p.sku FROM orders o JOIN products p ON p.id = o.sku WHERE o.sku < 5 ON CONFLICT DO DEDUPLICATE; %1$s SELECT id, sku FROM orders WHERE sku >= 5",
+        "%1$s /*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders WHERE sku < 5; %1$s SELECT id, MAX(sku) FROM orders WHERE sku >= 5 GROUP BY id",
+        "%1$s SELECT id, sku FROM orders WHERE sku = 1; %1$s SELECT id, sku FROM orders WHERE sku = 7; %1$s /*+ OPTIONS('request-timeout' = '1min') */ SELECT id, MAX(sku) FROM orders WHERE sku = 9 GROUP BY id",
+        "%1$s SELECT id, sku FROM orders WHERE sku < 5 ORDER BY id LIMIT 99 ON CONFLICT DO DEDUPLICATE; INSERT INTO reordered_sink SELECT sku, id FROM orders WHERE sku >= 5"
+      })
+  void rowsThatMoveBetweenSeparateSinksStayAlsoAfterRescaling(String statements) {
+    String statementSet =
+        "EXECUTE STATEMENT SET BEGIN %s; END".formatted(statements.formatted(formatInsert("")));
+    String interval = "execution.checkpointing.interval";
+    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
+    ids.forEach(id -> orders.upsertRow(createRow(id, 1 + id % 2 * 6)));
+    JobID job =
+        submitStatement(statementSet, Map.of(interval, "200ms", "parallelism.default", "1"));
+    ids.forEach(this::waitForSinkRow);
+    String savepoint = flink.stopWithSavepoint(job, false);
+
+    for (int move = 1; move <= 3; move++) {
+      for (int id : ids) {
+        orders.upsertRow(createRow(id, 1 + (id + move) % 2 * 6));
+      }
+    }
+    List.of(1, 100, 101).forEach(id -> orders.deleteRow(Row.of("id", id)));
+    job =
+        submitStatement(
+            statementSet,
+            Map.of(
+                interval,
+                "200ms",
+                "parallelism.default",
+                "3",
+                "execution.state-recovery.path",
+                savepoint));
+
+    assertThat(drainJob(job)).isEqualTo(cluster.scanRows(orders.getInfo().name()));
+  }
+
+  @Test
+  void savepointOfSeparateWritersResumes() {
+    String statementSet =
+        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+            .formatted(
+                formatInsert("%s SELECT id, MAX(sku) FROM orders WHERE sku < 5 GROUP BY id"),
+                formatInsert("SELECT id, sku FROM orders WHERE sku >= 5"));
+    JobID job =
+        submitStatement(
+            statementSet.formatted("/*+ OPTIONS('sink.shared-writer' = 'false') */"), Map.of());
+    waitForSinkRow(1);
+    String savepoint = flink.stopWithSavepoint(job, false);
+
+    orders.deleteRow(Row.of("id", 1));
+    job =
+        submitStatement(
+            statementSet.formatted("/*+ OPTIONS('sink.rollback' = 'true') */"),
+            Map.of("execution.state-recovery.path", savepoint));
+
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
   }
 
   @Test
@@ -506,6 +575,9 @@ class UnsafeOptionsIT {
         declaration.formatted(
             "timed_changes (changed_at TIMESTAMP_LTZ(3) METADATA FROM 'timestamp' VIRTUAL, WATERMARK FOR changed_at AS changed_at)",
             ordersName));
+    environment.executeSql(
+        "CREATE TEMPORARY TABLE reordered_sink (sku INT, id INT, PRIMARY KEY (id) NOT ENFORCED) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')"
+            .formatted(cluster.processes.getServers(), sink.getInfo().name()));
     return FlinkCluster.submitJob(environment, statement);
   }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.source.Savepoints;
 import java.time.Duration;
+import java.util.Set;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
@@ -22,6 +23,7 @@ import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.util.MathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the operators of a {@link Buffering} before the writer. Their state is keyed, so that after
@@ -74,50 +76,56 @@ final class BufferTopology {
         : !(node instanceof PartitionTransformation) && node.getParallelism() != parallelism;
   }
 
-  /** {@code buffering} is the result of {@link #resolveBuffering}. */
   static DataStream<RowData> addBuffers(
-      DataStream<RowData> input,
-      TableBinding binding,
-      int[] writtenFields,
-      Buffering buffering,
-      boolean tracksUnionRows,
-      boolean holdsFinalResult,
-      boolean replacesNoBuffering) {
-    if (buffering == Buffering.NONE) {
-      return input;
+      DataStream<RowData> partitioned, SinkInput input, boolean replacesNoBuffering) {
+    if (input.buffering() == Buffering.NONE) {
+      return partitioned;
     }
-    boolean isCheckpointed =
-        input.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
-    var upstream = new UpstreamGraph(input);
+    TableBinding binding = input.binding();
+    var upstream = new UpstreamGraph(partitioned);
 
     // An operator's generated id depends on whether its successor is chained to it. This one is
     // chained wherever a writer would be, so savepoints resume with and without the shuffle.
     DataStream<RowData> rows =
-        addOperator(input, "Input", new StreamMap<RowData, RowData>(row -> row), binding)
+        addOperator(partitioned, "Input", new StreamMap<RowData, RowData>(row -> row), binding)
             .name(replacesNoBuffering ? Savepoints.RETRACTING_INPUT_NAME : "Input");
-    var keySelector = new PrimaryKeySelector(binding);
-    var writtenProjection = new FieldProjection(binding.rowType(), writtenFields);
-    var keyProjection = new FieldProjection(binding.rowType(), keySelector.getKeyFields());
     UnionRows unionRows =
-        tracksUnionRows
+        input.tracksUnionRows()
             ? new UnionRows(
-                writtenProjection,
+                new FieldProjection(binding.rowType(), input.writtenFields()),
                 upstream.retractsUnseenRows(),
-                UnionBranches.installTagger(input.getTransformation()))
+                UnionBranches.installTagger(partitioned.getTransformation()),
+                Set.of())
             : null;
+    return addKeyedBuffers(
+        rows, upstream, input, input.buffering(), binding.cluster().requestTimeout(), unionRows);
+  }
+
+  /** {@code rows} have the type of {@code input}. */
+  static DataStream<RowData> addKeyedBuffers(
+      DataStream<RowData> rows,
+      UpstreamGraph upstream,
+      SinkInput input,
+      Buffering buffering,
+      Duration requestTimeout,
+      @Nullable UnionRows unionRows) {
+    TableBinding binding = input.binding();
+    boolean isCheckpointed =
+        rows.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
+    var keySelector = new PrimaryKeySelector(binding);
+    var writtenProjection = new FieldProjection(binding.rowType(), input.writtenFields());
+    var keyProjection = new FieldProjection(binding.rowType(), keySelector.getKeyFields());
     rows =
         addOperator(
             rows.keyBy(keySelector, Types.STRING),
             "RetractionBuffer",
-            holdsFinalResult
+            input.holdsFinalResult()
                 ? new FinalResultBuffer(writtenProjection, keyProjection, unionRows)
                 : new RetractionBuffer(
                     keyProjection,
                     upstream.hasCompleteProgressMarkers(),
                     isCheckpointed,
-                    upstream.keepsUpdatesBetweenBarriers()
-                        ? Duration.ZERO
-                        : binding.cluster().requestTimeout(),
+                    upstream.keepsUpdatesBetweenBarriers() ? Duration.ZERO : requestTimeout,
                     unionRows),
             binding);
     if (buffering == Buffering.RETRACTIONS) {
@@ -133,7 +141,7 @@ final class BufferTopology {
   /**
    * A batch job sorts the input of a keyed operator, which does not keep the order of equal keys.
    */
-  private static boolean runsAsBatch(StreamExecutionEnvironment environment) {
+  static boolean runsAsBatch(StreamExecutionEnvironment environment) {
     return switch (environment.getConfiguration().get(ExecutionOptions.RUNTIME_MODE)) {
       case BATCH -> true;
       case STREAMING -> false;
@@ -160,7 +168,7 @@ final class BufferTopology {
         : Buffering.RETRACTIONS;
   }
 
-  private static SingleOutputStreamOperator<RowData> addOperator(
+  static SingleOutputStreamOperator<RowData> addOperator(
       DataStream<RowData> input,
       String name,
       OneInputStreamOperator<RowData, RowData> operator,

@@ -42,7 +42,7 @@ public final class LodestarSink
   private final int[] writtenFields;
   private final @Nullable DeleteMode deleteMode;
   private final Buffering buffering;
-  private final boolean rollsBack;
+  private boolean rollsBack;
   private final boolean isInsertOnly;
   private final UUID sinkId = UUID.randomUUID();
 
@@ -55,6 +55,7 @@ public final class LodestarSink
   private boolean hasCompleteRetractions;
   private boolean isKnownToRetract;
   private boolean replacesNoBuffering;
+  private boolean sharesWriter;
 
   /** Writes every field of the binding. They must include the primary key. */
   public LodestarSink(TableBinding binding) {
@@ -141,31 +142,72 @@ public final class LodestarSink
     return copy;
   }
 
+  /** Lets the sink join a {@link SinkGroup}. The {@code with} methods reset this. */
+  @Internal
+  public void enableWriterSharing() {
+    sharesWriter = true;
+  }
+
+  boolean sharesWriter() {
+    return sharesWriter;
+  }
+
+  SinkInput analyzeInput(DataStream<RowData> rows) {
+    var upstream = new UpstreamGraph(rows);
+    return new SinkInput(
+        rows,
+        binding,
+        writtenFields,
+        requireNonNullElse(deleteMode, getDefaultDeleteMode()),
+        BufferTopology.resolveBuffering(rows, buffering, isInsertOnly),
+        isInsertOnly,
+        hasCompleteRetractions
+            && (isKnownToRetract || upstream.readsChangelog())
+            && UpstreamGraph.endsWithUnion(rows.getTransformation()),
+        rollsBack,
+        // An explicit level can stand for a nondeterministic function that the graph does not show.
+        buffering != Buffering.AUTO
+            || !upstream.endsWithDeterministicKeys(new PrimaryKeySelector(binding).getKeyFields()));
+  }
+
   @Override
-  public DataStream<RowData> addPreWriteTopology(DataStream<RowData> input) {
-    Buffering resolved = BufferTopology.resolveBuffering(input, buffering, isInsertOnly);
+  public DataStream<RowData> addPreWriteTopology(DataStream<RowData> rows) {
+    SinkInput input = analyzeInput(rows);
+    SinkGroup group =
+        sharesWriter && !BufferTopology.runsAsBatch(rows.getExecutionEnvironment())
+            ? SinkGroup.findGroup(input).orElse(null)
+            : null;
+    if (group == null) {
+      prepareWriter(List.of(input), input.buffering());
+      return BufferTopology.addBuffers(
+          BufferTopology.partitionIfRescaled(rows, this, binding), input, replacesNoBuffering);
+    }
+    if (!group.isLeader(this)) {
+      return SinkGroup.dropRows(input);
+    }
+    prepareWriter(group.inputs(), group.getBuffering());
+    return group.mergeInputs();
+  }
+
+  private void prepareWriter(List<SinkInput> inputs, Buffering resolved) {
     boolean needsCheckpointBuffer = resolved == Buffering.CHECKPOINTS;
     checkArgument(
         hasCheckpointBuffer == null || hasCheckpointBuffer == needsCheckpointBuffer,
         "the inputs of the sink of table '%s' need different buffering; create a LodestarSink for each",
         binding.tableName());
     hasCheckpointBuffer = needsCheckpointBuffer;
-    // An explicit level can stand for a nondeterministic function that the graph does not show.
-    needsRollbackOnFailover |=
-        buffering != Buffering.AUTO
-            || !new UpstreamGraph(input)
-                .endsWithDeterministicKeys(new PrimaryKeySelector(binding).getKeyFields());
-    StableColumnEqualiser.installInMaterializer(input.getTransformation(), binding);
-    return BufferTopology.addBuffers(
-        BufferTopology.partitionIfRescaled(input, this, binding),
-        binding,
-        writtenFields,
-        resolved,
-        hasCompleteRetractions
-            && (isKnownToRetract || new UpstreamGraph(input).readsChangelog())
-            && UpstreamGraph.endsWithUnion(input.getTransformation()),
-        !isInsertOnly && new UpstreamGraph(input).endsAfterTransientRows(),
-        replacesNoBuffering);
+    for (SinkInput input : inputs) {
+      rollsBack &= input.rollsBack();
+      needsRollbackOnFailover |= input.needsRollbackOnFailover();
+      StableColumnEqualiser.installInMaterializer(
+          input.rows().getTransformation(), input.binding());
+    }
+  }
+
+  private DeleteMode getDefaultDeleteMode() {
+    return writtenFields.length == binding.table().columnDefinitions().size()
+        ? DeleteMode.ROW
+        : DeleteMode.COLUMNS;
   }
 
   @Override
@@ -178,10 +220,7 @@ public final class LodestarSink
   public StatefulSinkWriter<RowData, WriterState> restoreWriter(
       WriterInitContext context, Collection<WriterState> states) throws IOException {
     PlannedTable table = binding.table();
-    DeleteMode defaultMode =
-        writtenFields.length == table.columnDefinitions().size()
-            ? DeleteMode.ROW
-            : DeleteMode.COLUMNS;
+    DeleteMode defaultMode = getDefaultDeleteMode();
     List<WriterProgress> restored = new ArrayList<>();
     for (WriterState state : states) {
       // Another name means that the user redirected the job.

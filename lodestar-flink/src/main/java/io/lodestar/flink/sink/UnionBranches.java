@@ -70,11 +70,14 @@ final class UnionBranches {
     }
   }
 
-  /** Unlike its index, a hash of a branch's operators is independent of the statements' order. */
   private static long computeBranchId(Transformation<?> lastNode) {
-    if (lastNode.getTransitivePredecessors().stream().anyMatch(UnionBranches::hasUnstableFilter)) {
-      return UNSTABLE_BRANCH_ID;
-    }
+    return lastNode.getTransitivePredecessors().stream().anyMatch(UnionBranches::hasUnstableFilter)
+        ? UNSTABLE_BRANCH_ID
+        : hashOperators(lastNode);
+  }
+
+  /** Unlike its index, a hash of a branch's operators is independent of the statements' order. */
+  static long hashOperators(Transformation<?> lastNode) {
     String descriptions =
         lastNode.getTransitivePredecessors().stream()
             .map(node -> String.valueOf(node.getDescription()).replaceFirst("^\\[\\d+]:", ""))

@@ -28,8 +28,13 @@ import org.apache.flink.table.data.util.RowDataUtil;
  * @param retractsUnseenRows see {@link UpstreamGraph#retractsUnseenRows}. Otherwise a retraction
  *     belongs to the most similar row, because a nondeterministic value can differ.
  * @param branchIds see {@link UnionBranches}
+ * @param upsertBranchIds the branches that have at most one row per key, which any change replaces
  */
-record UnionRows(FieldProjection writtenFields, boolean retractsUnseenRows, Set<Long> branchIds)
+record UnionRows(
+    FieldProjection writtenFields,
+    boolean retractsUnseenRows,
+    Set<Long> branchIds,
+    Set<Long> upsertBranchIds)
     implements Serializable {
   @SuppressWarnings("unchecked")
   ValueStateDescriptor<List<Tuple2<Long, RowData>>> createDescriptor() {
@@ -48,9 +53,13 @@ record UnionRows(FieldProjection writtenFields, boolean retractsUnseenRows, Set<
     long branchId = record.getTimestamp();
     List<Tuple2<Long, RowData>> rows =
         new ArrayList<>(requireNonNullElse(state.value(), List.of()));
+    boolean isUpsertBranch = upsertBranchIds.contains(branchId);
+    if (isUpsertBranch && !rows.removeIf(row -> row.f0 == branchId)) {
+      rows.removeIf(row -> canBeSameBranch(row.f0, branchId));
+    }
     if (RowDataUtil.isAccumulateMsg(change)) {
       rows.add(Tuple2.of(branchId, writtenFields.projectRow(change)));
-    } else {
+    } else if (!isUpsertBranch) {
       IntUnaryOperator countDifferences =
           index ->
               writtenFields.countDifferences(writtenFields.expandRow(rows.get(index).f1), change);

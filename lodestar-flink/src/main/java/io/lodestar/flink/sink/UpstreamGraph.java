@@ -32,6 +32,7 @@ final class UpstreamGraph {
           "BranchTagger",
           "TimestampForwarder",
           "CodeGenOperatorFactory",
+          "StatementTagger",
           "ConstraintEnforcer",
           "StreamRecordTimestampInserter",
           "WatermarkAssignerOperatorFactory");
@@ -52,6 +53,7 @@ final class UpstreamGraph {
           "BranchTagger",
           "TimestampForwarder",
           "PartitionTransformation",
+          "StatementTagger",
           "StreamRecordTimestampInserter",
           "UnionTransformation");
 

@@ -20,7 +20,15 @@ public final class Savepoints {
    */
   public static final String RETRACTING_INPUT_NAME = "RetractingInput";
 
+  /** With an index, names the operators that pass several sinks' rows to one writer. */
+  public static final String STATEMENT_TAGGER_NAME = "StatementTagger";
+
   private Savepoints() {}
+
+  public static boolean hasSharedWriter(Collection<OperatorState> operators) {
+    return operators.stream()
+        .anyMatch(operator -> getName(operator).endsWith(": " + STATEMENT_TAGGER_NAME + 0));
+  }
 
   public static Collection<OperatorState> readOperators(String path, ClassLoader classLoader)
       throws IOException {
@@ -84,6 +92,8 @@ public final class Savepoints {
   public static boolean hasRetractionBuffer(Collection<OperatorState> operators, String sinkName) {
     long bufferCount = countSinkOperators(operators, sinkName, "RetractionBuffer");
     return countSinkOperators(operators, sinkName, RETRACTING_INPUT_NAME) > 0
+        || countSinkOperators(operators, sinkName, STATEMENT_TAGGER_NAME + 0) > 0
+        || countSinkOperators(operators, sinkName, "EmptyInput") > 0
         || (bufferCount > 0 && bufferCount >= countSinkOperators(operators, sinkName, "Writer"));
   }
 

@@ -56,6 +56,10 @@ public final class ConnectorOptions {
   static final ConfigOption<Boolean> ROLLBACK =
       ConfigOptions.key("sink.rollback").booleanType().defaultValue(true);
 
+  /** Whether the sinks of one table in a statement set may pass their rows to one writer. */
+  static final ConfigOption<Boolean> SHARED_WRITER =
+      ConfigOptions.key("sink.shared-writer").booleanType().noDefaultValue();
+
   private ConnectorOptions() {}
 
   public static ClusterAddress getClusterAddress(ReadableConfig options) {

@@ -58,7 +58,8 @@ public final class LodestarTableFactory
         ConnectorOptions.LOOKUP_ASYNC,
         ConnectorOptions.DELETE_MODE,
         ConnectorOptions.BUFFERING,
-        ConnectorOptions.ROLLBACK);
+        ConnectorOptions.ROLLBACK,
+        ConnectorOptions.SHARED_WRITER);
   }
 
   @Override
@@ -135,7 +136,7 @@ public final class LodestarTableFactory
     } catch (IOException e) {
       LoggerFactory.getLogger(LodestarTableFactory.class)
           .warn(
-              "Cannot read savepoint {}; if Flink refuses it, see 'scan.key-pruning' and 'scan.watermark-pushdown'",
+              "Cannot read savepoint {}; if Flink refuses it, see 'scan.key-pruning', 'scan.watermark-pushdown' and 'sink.shared-writer'",
               path,
               e);
       return List.of();
@@ -163,7 +164,16 @@ public final class LodestarTableFactory
         options.get(ConnectorOptions.DELETE_MODE),
         resolved,
         resolved != requested,
-        options.get(ConnectorOptions.ROLLBACK));
+        options.get(ConnectorOptions.ROLLBACK),
+        options
+            .getOptional(ConnectorOptions.SHARED_WRITER)
+            .orElseGet(() -> !resumesWithSeparateWriters(context)));
+  }
+
+  /** A shared writer changes the generated operator ids. */
+  private static boolean resumesWithSeparateWriters(Context context) {
+    Collection<OperatorState> operators = readSavepoint(context);
+    return !operators.isEmpty() && !Savepoints.hasSharedWriter(operators);
   }
 
   /**

@@ -26,6 +26,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
   private final Buffering buffering;
   private final boolean replacesNoBuffering;
   private final boolean rollsBack;
+  private final boolean sharesWriter;
   private int @Nullable [] targetFields;
 
   /** Null when a compiled plan is loaded, because the planner then does not tell it. */
@@ -37,13 +38,15 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
       @Nullable DeleteMode deleteMode,
       Buffering buffering,
       boolean replacesNoBuffering,
-      boolean rollsBack) {
+      boolean rollsBack,
+      boolean sharesWriter) {
     this.binding = binding;
     this.deleteMode = deleteMode;
     this.declaredColumns = declaredColumns;
     this.buffering = buffering;
     this.replacesNoBuffering = replacesNoBuffering;
     this.rollsBack = rollsBack;
+    this.sharesWriter = sharesWriter;
   }
 
   /**
@@ -102,11 +105,14 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
         sink.withRollback(rollsBack)
             .withBuffering(
                 isInsertOnly && buffering == Buffering.RETRACTIONS ? Buffering.NONE : buffering);
-
-    return SinkV2Provider.of(
+    sink =
         isInsertOnly
             ? sink.withInsertOnlyInput()
-            : sink.withCompleteRetractions(inputMode != null, replacesNoBuffering));
+            : sink.withCompleteRetractions(inputMode != null, replacesNoBuffering);
+    if (sharesWriter) {
+      sink.enableWriterSharing();
+    }
+    return SinkV2Provider.of(sink);
   }
 
   /** A declaration may omit a column on purpose, or because the column was added after it. */
@@ -125,7 +131,13 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
   public DynamicTableSink copy() {
     var copy =
         new LodestarTableSink(
-            binding, declaredColumns, deleteMode, buffering, replacesNoBuffering, rollsBack);
+            binding,
+            declaredColumns,
+            deleteMode,
+            buffering,
+            replacesNoBuffering,
+            rollsBack,
+            sharesWriter);
     copy.targetFields = targetFields;
     copy.inputMode = inputMode;
     return copy;
