@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class RpcChannel implements ConnectionListener {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private record Call<R>(
       Class<R> responseType, CompletableFuture<R> result, EventLoop.Timer timer) {
@@ -156,10 +157,34 @@ final class RpcChannel implements ConnectionListener {
 
   /** Takes no further calls, and closes once those in progress have ended. */
   private void retire() {
+    boolean wasDetached = detached;
     detach();
     if (calls.isEmpty()) {
       close();
+    } else if (!wasDetached) {
+      schedulePing();
     }
+  }
+
+  /** A call can wait for hours, and its caller's pings no longer test this connection. */
+  private void schedulePing() {
+    idleTimer.cancel();
+    idleTimer = loop.schedule(MAX_SILENCE_NANOS, this::sendPing);
+  }
+
+  private void sendPing() {
+    long frameCountAtSend = receivedFrameCount;
+    var reply = new CompletableFuture<Empty>();
+    var unused =
+        reply.whenComplete(
+            (response, failure) -> {
+              if (receivedFrameCount == frameCountAtSend) {
+                close();
+              } else if (!calls.isEmpty()) {
+                schedulePing();
+              }
+            });
+    call(RpcServer.PING, Empty.INSTANCE, PING_TIMEOUT_NANOS, reply);
   }
 
   private void detach() {

@@ -96,6 +96,10 @@ class PartialLinkScenarioTest {
 
     assertThat(retry).isCompleted();
     assertThat(lostCall).isNotDone();
+
+    // Its caller's pings use the new connection, and so cannot show that the reply is lost.
+    scenario.runMillis(30_000);
+    assertThat(lostCall).isCompletedExceptionally();
   }
 
   @Test
