@@ -424,6 +424,44 @@ class UnsafeOptionsIT {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MAX(change_offset) AS INT) FROM changes WHERE sku < 2",
+        "MAX(change_offset) FILTER (WHERE sku < 2) AS INT) FROM changes",
+        "MAX(GREATEST(-sku, change_offset)) AS INT) FROM changes"
+      })
+  void maximumOfOffsetFailsOnlyAtUpdateOfColumnOnWhichItDepends(String maximum) {
+    orders.upsertRow(createRow(2, 1));
+    JobID job = startJob("SELECT 1, CAST(" + maximum + " ON CONFLICT DO DEDUPLICATE");
+    waitForSinkRow(1);
+
+    orders.upsertRow(FIRST_ROW);
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 2)));
+    orders.upsertRow(createRow(1, 2));
+
+    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " c JOIN products p ON p.id = c.sku"})
+  void maximumOfOffsetInTwoPhasesOrAfterJoinFailsAtFirstUpdate(String join) {
+    JobID job =
+        submitStatement(
+            formatInsert(
+                "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes%s ON CONFLICT DO DEDUPLICATE"
+                    .formatted(join)),
+            Map.of(
+                "table.exec.mini-batch.enabled", String.valueOf(join.isEmpty()),
+                "table.exec.mini-batch.allow-latency", "100ms",
+                "table.exec.mini-batch.size", "100"));
+    waitForSinkRow(1);
+
+    orders.upsertRow(FIRST_ROW);
+
+    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"ADAPTIVE", "MAP"})
   void materializerOfAnyStrategyDeletesRowWithSelectedOffset(String strategy) {
     JobID job =

@@ -1,6 +1,5 @@
 package io.lodestar.flink.source;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import io.lodestar.flink.plan.JobOperator;
 import io.lodestar.flink.plan.OperatorDescription;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class MetadataConsumers {
   static final Set<String> RANKING_KINDS = Set.of("Rank", "SortLimit", "Limit");
 
-  private final List<String> primaryKey;
   private final Map<RowKind, String> consumers = new EnumMap<>(RowKind.class);
   private final Map<Integer, String> groupingFields = new HashMap<>();
 
@@ -32,13 +30,15 @@ final class MetadataConsumers {
   private record Flow(
       Monotonicity columns, boolean followsLowerBound, @Nullable FieldLineage lineage) {}
 
-  MetadataConsumers(JobOperator source, List<String> primaryKey, IntPredicate differsInRetraction) {
-    this.primaryKey = primaryKey;
+  MetadataConsumers(JobOperator source, IntPredicate differsInRetraction) {
     List<String> names = source.getDescription().getColumnNames();
     TrackedColumns metadata = TrackedColumns.of(names, differsInRetraction);
     visitOutputs(
         source,
-        new Flow(new Monotonicity(metadata, metadata), false, FieldLineage.forSource(metadata)));
+        new Flow(
+            new Monotonicity(metadata, metadata, metadata),
+            false,
+            FieldLineage.forSource(metadata)));
   }
 
   /** Returns the name of such an operator for each kind of retraction that has one. */
@@ -62,27 +62,17 @@ final class MetadataConsumers {
     OperatorDescription description = operator.getDescription();
     String kind = description.kind();
     List<String> names = description.getColumnNames();
-    List<String> expressions = description.getExpressions();
     Monotonicity input = flow.columns;
     Monotonicity output = input;
     FieldLineage lineage = flow.lineage;
     Direction filter = Direction.CONSTANT;
     boolean losesRetractions = flow.followsLowerBound && RetractionRules.countsRows(edge);
     if (kind.endsWith("Calc")) {
-      output =
-          new Monotonicity(
-              TrackedColumns.of(
-                  names, index -> input.differing().isReferencedBy(expressions.get(index))),
-              TrackedColumns.of(
-                  names,
-                  index -> input.findDirection(expressions.get(index)) == Direction.INCREASING));
+      output = input.applyProjection(names, description.getExpressions());
       filter = input.findDirection(description.getAttribute("where"));
       lineage = lineage == null ? null : lineage.applyCalc(description);
     } else if (kind.endsWith("Join")) {
-      output =
-          new Monotonicity(
-              input.differing().mapToJoinOutput(names, edge.isRightInput()),
-              input.increasing().mapToJoinOutput(names, edge.isRightInput()));
+      output = input.mapToJoinOutput(names, edge.isRightInput());
       filter = findJoinDirection(edge, output);
       lineage = null;
     } else if (kind.endsWith("Aggregate")) {
@@ -107,7 +97,10 @@ final class MetadataConsumers {
     }
   }
 
-  /** An update raises a maximum correctly if it does not move its row out of its group. */
+  /**
+   * An update raises a maximum correctly if it changes only the metadata on which the maximum, its
+   * group and the filters depend. In a local aggregate, an update's two images cancel each other.
+   */
   private void visitAggregate(JobOperator operator, Flow flow, boolean losesRetractions) {
     TrackedColumns input = flow.columns.differing();
     OperatorDescription description = operator.getDescription();
@@ -118,19 +111,17 @@ final class MetadataConsumers {
       return;
     }
     consumers.putIfAbsent(RowKind.DELETE, operator.getName());
-    String groupBy = description.getAttribute("groupBy");
     boolean hasOnlyMaxima =
         !losesRetractions
             && !input.isReferencedBy(
                 text.replaceAll(
                     "\\bMAX(_RETRACT)?\\(" + flow.columns.increasing().toRegex() + "\\)", ""));
-    if (hasOnlyMaxima
-        && primaryKey.containsAll(Splitter.on(", ").omitEmptyStrings().splitToList(groupBy))) {
-      return;
-    }
-    if (hasOnlyMaxima && flow.lineage != null) {
+    if (hasOnlyMaxima && flow.lineage != null && description.kind().equals("GroupAggregate")) {
+      // Each maximum's expression includes its FILTER clause.
+      List<String> maxima =
+          description.getExpressions().stream().filter(input::isReferencedBy).toList();
       flow.lineage
-          .findGroupingFields(groupBy)
+          .findGroupingFields(description.getAttribute("groupBy") + " " + String.join(" ", maxima))
           .forEach(field -> groupingFields.putIfAbsent(field, operator.getName()));
     } else {
       consumers.putIfAbsent(RowKind.UPDATE_BEFORE, operator.getName());

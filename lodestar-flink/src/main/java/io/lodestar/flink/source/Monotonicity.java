@@ -14,8 +14,9 @@ import java.util.regex.Pattern;
  *
  * @param differing the columns in which a retraction differs
  * @param increasing those of them in which it is never less
+ * @param pastTimes those of them that are never later than the time of the change
  */
-record Monotonicity(TrackedColumns differing, TrackedColumns increasing) {
+record Monotonicity(TrackedColumns differing, TrackedColumns increasing, TrackedColumns pastTimes) {
   enum Direction {
     CONSTANT,
     INCREASING,
@@ -52,11 +53,28 @@ record Monotonicity(TrackedColumns differing, TrackedColumns increasing) {
           Pattern.compile("DATE_FORMAT\\((.*), " + ORDERED_FORMAT_LITERAL + "\\)"),
           Pattern.compile("UNIX_TIMESTAMP\\(CAST\\((.*) AS VARCHAR\\(\\d+\\)\\)\\)"));
 
-  /** Matches the current time, or a later one. */
+  /** Matches the current time or a later one, but not a truncated one such as today's midnight. */
   private static final Pattern CURRENT_TIME =
       Pattern.compile(
-          "(CAST\\(|\\()*(NOW|CURRENT_(DATE|TIMESTAMP|ROW_TIMESTAMP)|LOCALTIMESTAMP|PROCTIME_MATERIALIZE\\(PROCTIME)\\(\\)"
-              + "(\\)| \\+ \\d[^()]*| AS TIMESTAMP\\w*\\(\\d\\))*");
+          "(CAST\\(|\\()*((NOW|CURRENT_(ROW_)?TIMESTAMP|LOCALTIMESTAMP|PROCTIME_MATERIALIZE\\(PROCTIME)\\(\\)"
+              + "|\\(CURRENT_DATE\\(\\) \\+ [1-9]\\d*:INTERVAL DAY\\))"
+              + "(\\)| \\+ \\d+:INTERVAL[A-Z ]*| AS TIMESTAMP\\w*\\([3-9]\\))*");
+
+  /** Returns the columns of a projection's output. */
+  Monotonicity applyProjection(List<String> names, List<String> expressions) {
+    return new Monotonicity(
+        TrackedColumns.of(names, index -> differing.isReferencedBy(expressions.get(index))),
+        TrackedColumns.of(
+            names, index -> findDirection(expressions.get(index)) == Direction.INCREASING),
+        TrackedColumns.of(names, index -> isPastTime(expressions.get(index))));
+  }
+
+  Monotonicity mapToJoinOutput(List<String> names, boolean isRightInput) {
+    return new Monotonicity(
+        differing.mapToJoinOutput(names, isRightInput),
+        increasing.mapToJoinOutput(names, isRightInput),
+        pastTimes.mapToJoinOutput(names, isRightInput));
+  }
 
   Direction findDirection(String expression) {
     if (!differing.isReferencedBy(expression)) {
@@ -89,8 +107,8 @@ record Monotonicity(TrackedColumns differing, TrackedColumns increasing) {
     return switch (operator) {
       case "OR", "AND", "+" -> combineDirections(operands);
       case "-" -> findDirection(left).combine(findDirection(right).negate());
-      case ">", ">=" -> compareOperands(left, right);
-      case "<", "<=" -> compareOperands(right, left);
+      case ">", ">=" -> compareOperands(left, right, operator.endsWith("="));
+      case "<", "<=" -> compareOperands(right, left, operator.endsWith("="));
       default ->
           POSITIVE_NUMBER.matcher(right).matches()
               ? findDirection(left)
@@ -101,16 +119,18 @@ record Monotonicity(TrackedColumns differing, TrackedColumns increasing) {
   }
 
   /** No change is later than the current time. */
-  private Direction compareOperands(String greater, String less) {
-    return CURRENT_TIME.matcher(greater).matches()
-            && less.matches(
-                "((CAST|Reinterpret)\\()*"
-                    + increasing.toRegex()
-                    + "( AS "
-                    + ORDERED_TYPE
-                    + "|\\))*")
+  private Direction compareOperands(String greater, String less, boolean isInclusive) {
+    boolean isUpperBound =
+        CURRENT_TIME.matcher(greater).matches()
+            || (isInclusive && greater.equals("CURRENT_DATE()") && less.endsWith(" AS DATE)"));
+    return isUpperBound && isPastTime(less)
         ? Direction.CONSTANT
         : findDirection(greater).combine(findDirection(less).negate());
+  }
+
+  private boolean isPastTime(String expression) {
+    return expression.matches(
+        "((CAST|Reinterpret)\\()*" + pastTimes.toRegex() + "( AS " + ORDERED_TYPE + "|\\))*");
   }
 
   private Direction applyFunction(String expression) {

@@ -57,8 +57,7 @@ record RetractionRules(
     addReceiversOfUnseen(source, receivers);
     List<JobOperator.Output> edges =
         receivers.stream().flatMap(operator -> operator.getOutputs().stream()).toList();
-    var consumers =
-        new MetadataConsumers(source, binding.table().primaryKey(), differsInRetraction);
+    var consumers = new MetadataConsumers(source, differsInRetraction);
     return new RetractionRules(
         binding.tableName(),
         edges.stream().anyMatch(RetractionRules::rejectsUnseen),

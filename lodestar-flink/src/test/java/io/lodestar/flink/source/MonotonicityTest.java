@@ -10,7 +10,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MonotonicityTest {
-  /** The column {@code t} is metadata, and {@code h} an unordered function of it. */
+  /**
+   * The column {@code t} is metadata, {@code h} an unordered function of it, and {@code d} a later
+   * time.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -27,6 +30,14 @@ class MonotonicityTest {
       (t <= PROCTIME_MATERIALIZE(PROCTIME())) | CONSTANT
       (CAST(t AS DATE) <= CURRENT_DATE()) | CONSTANT
       (CAST((Reinterpret((NOW() - t)) /INT 86400000) AS INTEGER) < 3) | INCREASING
+      (CAST(t AS DATE) < CURRENT_DATE()) | DECREASING
+      (CURRENT_DATE() > CAST(t AS DATE)) | DECREASING
+      (t <= CURRENT_DATE()) | DECREASING
+      (t <= CAST(CURRENT_DATE() AS TIMESTAMP(3))) | DECREASING
+      (t < CAST((CURRENT_DATE() + 86400000:INTERVAL DAY) AS TIMESTAMP(3))) | CONSTANT
+      (t < (CAST(CURRENT_DATE() AS TIMESTAMP(3)) + 3600000:INTERVAL HOUR)) | DECREASING
+      (t <= CAST(NOW() AS TIMESTAMP_WITH_LOCAL_TIME_ZONE(0))) | DECREASING
+      (d <= NOW()) | DECREASING
       (FLOOR(t, DAY) >= x) | INCREASING
       (((t / 10) > 3) OR (((t * 2) - 1) > x)) | INCREASING
       ((t * -2) > x) | UNKNOWN
@@ -43,9 +54,10 @@ class MonotonicityTest {
       (x <> 1) | CONSTANT
       """)
   void findsDirectionOfFilter(String filter, Direction expected) {
-    List<String> names = List.of("t", "h", "x");
+    List<String> names = List.of("t", "d", "h", "x");
     var columns =
         new Monotonicity(
+            TrackedColumns.of(names, index -> index < 3),
             TrackedColumns.of(names, index -> index < 2),
             TrackedColumns.of(names, index -> index == 0));
     var description = OperatorDescription.parse("Calc(where=[" + filter + "])");
