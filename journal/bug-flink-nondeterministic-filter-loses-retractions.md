@@ -8,7 +8,7 @@ Status: open.
 
 **Partial fix.** A job whose filter depends on `RAND`, `RAND_INTEGER` or `UUID` fails at the source's first retraction, and names a deterministic filter (`RandomFilters`).
 
-**What remains.** A filter on the current time. Also, if two statements of one sink both have such a filter, a filter on metadata or a lookup join, the [sink cannot tell](bug-flink-union-rows-still-deletes-moved-row.md) whose retraction of an unseen row it has.
+**What remains.** A filter on the current time. Also, if two statements of one sink both have such a filter or a lookup join, and no column that both select alike differs, the [sink cannot tell](bug-flink-union-rows-still-deletes-moved-row.md) whose retraction of an unseen row it has.
 
 **Other attempts.** All were rejected by reading.
 

@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** The [earlier fix](bug-flink-statement-set-deletes-moved-rows.md) matched a retraction by its values, so that of a row which it had never stored removed the other statement's new row.
 
 **Fix.** `UnionBranches` marks each record with its branch, and a retraction removes only a row of the same branch. The id is a hash of the branch's operators, so statements can be reordered, and a row of an edited statement matches any branch.
-Branches with a lookup join, or with a filter on the time or on metadata, share one id, because a retraction can take another of them than its row did. Between two such branches, values still decide; [that remains open](bug-flink-nondeterministic-filter-loses-retractions.md).
+A retraction can take another branch than its row did if both have a lookup join or [a filter on the time](bug-flink-bounded-statements-delete-moved-rows.md). Between two such branches, values still decide; [that remains open](bug-flink-nondeterministic-filter-loses-retractions.md).
 
 **Other attempts.** Rejected by reading: an operator per branch changes the operator ids of savepoints, and an insert of each unseen row in the source does not cover old savepoints.
 

@@ -547,6 +547,67 @@ class UnsafeOptionsIT {
   }
 
   @Test
+  void statementSetThatResumesWithoutOneTimeFilterDeletesRow() {
+    String timeFilter = " AND TO_TIMESTAMP_LTZ(sku, 0) < NOW()";
+    String statement =
+        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+            .formatted(
+                formatInsert("SELECT id, sku FROM orders WHERE sku < 5%s"),
+                formatInsert("SELECT id, sku FROM orders WHERE sku >= 5" + timeFilter));
+    JobID job = submitStatement(statement.formatted(timeFilter), Map.of());
+    waitForSinkRow(1);
+    job =
+        submitStatement(
+            statement.formatted(""),
+            Map.of("execution.state-recovery.path", flink.stopWithSavepoint(job, false)));
+
+    orders.upsertRow(createRow(1, 2));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+  }
+
+  /** The filter drops each key's first version, and passes its retraction. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id, 9 FROM changes WHERE change_offset > 40",
+        "id, 9 FROM changes WHERE change_offset + 1000000000 > 1000000040 + SIGN(UNIX_TIMESTAMP()) - 1",
+        "id, sku FROM orders /*+ OPTIONS('scan.startup.mode' = 'latest') */ WHERE TO_TIMESTAMP_LTZ(sku, 0) < NOW()"
+      })
+  void unseenRowsThatMoveBetweenStatementsWithUnstableFiltersStay(String query) {
+    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
+    ids.forEach(id -> orders.upsertRow(createRow(id, 1 + id % 2 * 6)));
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %1$s AND sku < 5; %1$s AND sku >= 5; END"
+                .formatted(formatInsert("SELECT " + query)),
+            Map.of("parallelism.default", "1"));
+
+    ids.forEach(id -> orders.upsertRow(createRow(id, 7 - id % 2 * 6)));
+
+    assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsAll(ids);
+  }
+
+  /** With the hint, Flink does not merge the sinks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/*+ OPTIONS('sink.rollback' = 'true') */"})
+  void retractionThatTakesOtherStatementThanItsRowDeletesIt(String hint) {
+    String query = " SELECT o.id, p.sku" + LOOKUP_JOIN + " WHERE p.sku ";
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+                .formatted(formatInsert(query + "< 5"), formatInsert(hint + query + ">= 5")),
+            Map.of());
+    waitForSinkRow(1);
+
+    products.upsertRow(createRow(1, 7));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+  }
+
+  @Test
   void sinkWithoutBufferingResumesBesideOtherSinkOfItsTable() {
     String statement =
         "EXECUTE STATEMENT SET BEGIN %s; %s; END"

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.source.Savepoints;
 import java.time.Duration;
-import java.util.Set;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
@@ -94,8 +93,7 @@ final class BufferTopology {
             ? new UnionRows(
                 new FieldProjection(binding.rowType(), input.writtenFields()),
                 upstream.retractsUnseenRows(),
-                UnionBranches.installTagger(partitioned.getTransformation()),
-                Set.of())
+                UnionBranches.installTagger(partitioned.getTransformation()))
             : null;
     return addKeyedBuffers(
         rows, upstream, input, input.buffering(), binding.cluster().requestTimeout(), unionRows);

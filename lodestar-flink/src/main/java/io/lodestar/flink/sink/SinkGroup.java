@@ -6,10 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -85,17 +83,21 @@ record SinkGroup(List<SinkInput> inputs, SinkInput leader, Transformation<?> lea
     raiseLeaderParallelism();
     TableBinding binding = leader.binding();
     var writtenFields = new FieldProjection(binding.rowType(), leader.writtenFields());
-    Set<Long> branchIds = new HashSet<>();
-    Set<Long> upsertBranchIds = new HashSet<>();
+    List<UnionBranch> unionBranches = new ArrayList<>();
     List<DataStream<RowData>> branches = new ArrayList<>();
     for (SinkInput input : inputs) {
       Transformation<?> lastNode = input.rows().getTransformation();
-      Long branchId = input.tracksUnionRows() ? null : UnionBranches.hashOperators(lastNode);
-      if (branchId == null) {
-        branchIds.addAll(UnionBranches.installTagger(lastNode));
+      Long branchId = null;
+      if (input.tracksUnionRows()) {
+        boolean hasLeaderOrder =
+            input.binding().rowType().getFieldNames().equals(binding.rowType().getFieldNames());
+        for (UnionBranch inner : UnionBranches.installTagger(lastNode)) {
+          unionBranches.add(hasLeaderOrder ? inner : inner.withoutExpressions());
+        }
       } else {
-        branchIds.add(branchId);
-        upsertBranchIds.add(branchId);
+        UnionBranch whole = UnionBranch.analyzeBranch(lastNode, true);
+        unionBranches.add(whole);
+        branchId = whole.id();
       }
       DataStream<RowData> branch =
           BufferTopology.addOperator(
@@ -118,7 +120,7 @@ record SinkGroup(List<SinkInput> inputs, SinkInput leader, Transformation<?> lea
             .map(input -> input.binding().cluster().requestTimeout())
             .max(Duration::compareTo)
             .orElseThrow(),
-        new UnionRows(writtenFields, upstream.retractsUnseenRows(), branchIds, upsertBranchIds));
+        new UnionRows(writtenFields, upstream.retractsUnseenRows(), unionBranches));
   }
 
   /** Flink gives the sink's parallelism to each added operator that has the default one. */

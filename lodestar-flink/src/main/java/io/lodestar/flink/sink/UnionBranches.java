@@ -2,16 +2,13 @@ package io.lodestar.flink.sink;
 
 import static io.lodestar.flink.TaskEnvironments.readField;
 import static io.lodestar.flink.TaskEnvironments.writeField;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.hash.Hashing;
-import io.lodestar.flink.plan.OperatorDescription;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.runtime.checkpoint.channel.InputChannelInfo;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
@@ -34,66 +31,43 @@ import org.jspecify.annotations.Nullable;
  * operators are replaced in place, because an added one would change the ids in savepoints.
  */
 final class UnionBranches {
-  /** Such branches share an id, because a row's retraction can take another one than the row. */
-  private static final long UNSTABLE_BRANCH_ID = 0;
+  private static final long UNKNOWN_BRANCH_ID = 0;
 
   private UnionBranches() {}
 
-  /** Returns the ids. {@code sinkInput} must satisfy {@link UpstreamGraph#endsWithUnion}. */
-  static Set<Long> installTagger(Transformation<?> sinkInput) {
-    Map<Integer, Long> idsByProducer = new HashMap<>();
+  /** {@code sinkInput} must satisfy {@link UpstreamGraph#endsWithUnion}. */
+  static List<UnionBranch> installTagger(Transformation<?> sinkInput) {
+    Map<Integer, UnionBranch> branchesByProducer = new HashMap<>();
     for (Transformation<?> node = sinkInput;
         !(node instanceof UnionTransformation);
         node = node.getInputs().get(0)) {
       if (node instanceof OneInputTransformation<?, ?> oneInput
           && oneInput.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory) {
         if (factory.getOperator() instanceof ConstraintEnforcer enforcer) {
-          addBranchIds(node.getInputs().get(0), idsByProducer);
-          replaceOperator(factory, new BranchTagger(enforcer, idsByProducer));
+          addBranches(node.getInputs().get(0), branchesByProducer);
+          replaceOperator(
+              factory,
+              new BranchTagger(
+                  enforcer, Maps.transformValues(branchesByProducer, UnionBranch::id)));
         } else if (factory.getOperator() instanceof StreamRecordTimestampInserter) {
           replaceOperator(factory, new TimestampForwarder());
         }
       }
     }
-    return Set.copyOf(idsByProducer.values());
+    return List.copyOf(branchesByProducer.values());
   }
 
   private static void replaceOperator(SimpleOperatorFactory<?> factory, Object operator) {
     writeField(SimpleOperatorFactory.class, "operator", factory, operator);
   }
 
-  private static void addBranchIds(Transformation<?> node, Map<Integer, Long> idsByProducer) {
+  private static void addBranches(
+      Transformation<?> node, Map<Integer, UnionBranch> branchesByProducer) {
     if (node instanceof UnionTransformation || node instanceof PartitionTransformation) {
-      node.getInputs().forEach(input -> addBranchIds(input, idsByProducer));
+      node.getInputs().forEach(input -> addBranches(input, branchesByProducer));
     } else {
-      idsByProducer.put(node.getId(), computeBranchId(node));
+      branchesByProducer.put(node.getId(), UnionBranch.analyzeBranch(node, false));
     }
-  }
-
-  private static long computeBranchId(Transformation<?> lastNode) {
-    return lastNode.getTransitivePredecessors().stream().anyMatch(UnionBranches::hasUnstableFilter)
-        ? UNSTABLE_BRANCH_ID
-        : hashOperators(lastNode);
-  }
-
-  /** Unlike its index, a hash of a branch's operators is independent of the statements' order. */
-  static long hashOperators(Transformation<?> lastNode) {
-    String descriptions =
-        lastNode.getTransitivePredecessors().stream()
-            .map(node -> String.valueOf(node.getDescription()).replaceFirst("^\\[\\d+]:", ""))
-            .sorted()
-            .collect(Collectors.joining("\n"));
-    return Hashing.sha256().hashString(descriptions, UTF_8).asLong();
-  }
-
-  private static boolean hasUnstableFilter(Transformation<?> node) {
-    var description = OperatorDescription.parse(String.valueOf(node.getDescription()));
-    String filter = description.getAttribute("where");
-    return description.kind().equals("LookupJoin")
-        || UpstreamGraph.hasNondeterministicCall(filter)
-        || node.getInputs().stream()
-            .anyMatch(
-                input -> StableColumnEqualiser.findUnstableColumns(input).isReferencedBy(filter));
   }
 
   /** The head of the task after the union, which has an input gate for each branch. */
@@ -117,7 +91,7 @@ final class UnionBranches {
       StreamTask<?, ?> task = getContainingTask();
       idsByGate =
           task.getConfiguration().getInPhysicalEdges(getUserCodeClassloader()).stream()
-              .mapToLong(edge -> idsByProducer.getOrDefault(edge.getSourceId(), UNSTABLE_BRANCH_ID))
+              .mapToLong(edge -> idsByProducer.getOrDefault(edge.getSourceId(), UNKNOWN_BRANCH_ID))
               .toArray();
     }
 

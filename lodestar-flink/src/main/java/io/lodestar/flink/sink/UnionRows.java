@@ -7,8 +7,9 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.function.IntUnaryOperator;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
@@ -20,6 +21,7 @@ import org.apache.flink.api.java.typeutils.runtime.TupleSerializer;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.util.RowDataUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the rows that the branches of a union have for one key. When a key moves between branches,
@@ -27,15 +29,19 @@ import org.apache.flink.table.data.util.RowDataUtil;
  *
  * @param retractsUnseenRows see {@link UpstreamGraph#retractsUnseenRows}. Otherwise a retraction
  *     belongs to the most similar row, because a nondeterministic value can differ.
- * @param branchIds see {@link UnionBranches}
- * @param upsertBranchIds the branches that have at most one row per key, which any change replaces
  */
 record UnionRows(
-    FieldProjection writtenFields,
-    boolean retractsUnseenRows,
-    Set<Long> branchIds,
-    Set<Long> upsertBranchIds)
+    FieldProjection writtenFields, boolean retractsUnseenRows, Map<Long, UnionBranch> branchesById)
     implements Serializable {
+  UnionRows(FieldProjection writtenFields, boolean retractsUnseenRows, List<UnionBranch> branches) {
+    this(
+        writtenFields,
+        retractsUnseenRows,
+        branches.stream()
+            .collect(
+                Collectors.toMap(UnionBranch::id, branch -> branch, (first, second) -> first)));
+  }
+
   @SuppressWarnings("unchecked")
   ValueStateDescriptor<List<Tuple2<Long, RowData>>> createDescriptor() {
     var entrySerializer =
@@ -53,22 +59,27 @@ record UnionRows(
     long branchId = record.getTimestamp();
     List<Tuple2<Long, RowData>> rows =
         new ArrayList<>(requireNonNullElse(state.value(), List.of()));
-    boolean isUpsertBranch = upsertBranchIds.contains(branchId);
-    if (isUpsertBranch && !rows.removeIf(row -> row.f0 == branchId)) {
-      rows.removeIf(row -> canBeSameBranch(row.f0, branchId));
-    }
-    if (RowDataUtil.isAccumulateMsg(change)) {
-      rows.add(Tuple2.of(branchId, writtenFields.projectRow(change)));
-    } else if (!isUpsertBranch) {
-      IntUnaryOperator countDifferences =
-          index ->
-              writtenFields.countDifferences(writtenFields.expandRow(rows.get(index).f1), change);
+    UnionBranch branch = branchesById.get(branchId);
+    boolean isUpsert = branch != null && branch.isUpsert();
+    boolean isRetraction = RowDataUtil.isRetractMsg(change);
+    if (isRetraction || isUpsert) {
+      ToIntFunction<Tuple2<Long, RowData>> countDifferences =
+          row -> writtenFields.countDifferences(writtenFields.expandRow(row.f1), change);
       IntStream.range(0, rows.size())
-          .filter(index -> canBeSameBranch(rows.get(index).f0, branchId))
-          .filter(index -> !retractsUnseenRows || countDifferences.applyAsInt(index) == 0)
           .boxed()
-          .min(Comparator.comparingInt(countDifferences::applyAsInt))
+          .filter(index -> canReplace(branch, change, rows.get(index)))
+          .filter(
+              index ->
+                  isUpsert
+                      || !retractsUnseenRows
+                      || countDifferences.applyAsInt(rows.get(index)) == 0)
+          .min(
+              Comparator.comparing((Integer index) -> rows.get(index).f0 != branchId)
+                  .thenComparingInt(index -> countDifferences.applyAsInt(rows.get(index))))
           .ifPresent(index -> rows.remove(index.intValue()));
+    }
+    if (!isRetraction) {
+      rows.add(Tuple2.of(branchId, writtenFields.projectRow(change)));
     }
     if (rows.isEmpty()) {
       state.clear();
@@ -78,8 +89,20 @@ record UnionRows(
     return writtenFields.expandRow(rows.get(rows.size() - 1).f1);
   }
 
-  /** An unknown id belongs to a statement that was edited before the job resumed. */
-  private boolean canBeSameBranch(long firstId, long secondId) {
-    return firstId == secondId || !branchIds.contains(firstId) || !branchIds.contains(secondId);
+  /** An unknown branch is a statement that was edited before the job resumed. */
+  private boolean canReplace(
+      @Nullable UnionBranch branch, RowData change, Tuple2<Long, RowData> row) {
+    UnionBranch rowBranch = branchesById.get(row.f0);
+    if (branch == null || rowBranch == null || branch.id() == rowBranch.id()) {
+      return true;
+    }
+    return RowDataUtil.isRetractMsg(change)
+        && branch.isUnstable()
+        && rowBranch.isUnstable()
+        && writtenFields.countDifferences(
+                writtenFields.expandRow(row.f1),
+                change,
+                field -> branch.sharesExpression(rowBranch, field))
+            == 0;
   }
 }
