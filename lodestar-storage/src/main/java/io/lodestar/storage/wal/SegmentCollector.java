@@ -46,6 +46,9 @@ final class SegmentCollector {
   private boolean lowOnSpace;
   private volatile boolean spaceScarce;
 
+  /** Why the last measurement or the filling of the reserve failed, or null. */
+  private volatile @Nullable String spaceFailure;
+
   /** The free space and the spare files at the last measurement. */
   private volatile long usableBytes;
 
@@ -100,6 +103,11 @@ final class SegmentCollector {
   String describeSpaceLimit() {
     if (committer.isWriteFailing()) {
       return "the write-ahead log cannot be written; its disk has " + usableBytes + " bytes free";
+    }
+    String failure = spaceFailure;
+    if (failure != null) {
+      return "the write-ahead log cannot reserve space; its disk has %d bytes free: %s"
+          .formatted(usableBytes, failure);
     }
     return getSpacePressure() == SpacePressure.MAX_SIZE
         ? "the shard's write-ahead log has %d bytes; its share of wal.max-size is %d"
@@ -260,9 +268,13 @@ final class SegmentCollector {
               ? 2L * config.segmentSize()
               : Math.min(config.segmentSize(), START_RESERVE_BYTES);
       files.getReserve().fill(reserveBytes, availableBytes);
+      spaceFailure = null;
       return availableBytes >= 0 && !files.getReserve().isDepleted();
     } catch (IOException e) {
-      LOG.debug("Cannot prepare a WAL segment in {}", config.directory(), e);
+      if (spaceFailure == null) {
+        LOG.warn("Cannot reserve space in {}: {}", config.directory(), e.toString());
+      }
+      spaceFailure = e.toString();
       return false;
     }
   }

@@ -5,6 +5,7 @@ import io.lodestar.storage.disk.DiskFile;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,11 @@ final class SpaceReserve {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReserve.class);
+  private static final String FILE_NAME = "reserve";
+
+  /** A file with an unreadable inode can be neither deleted nor renamed. */
+  private static final String REPLACEMENT_FILE_NAME = "replacement-reserve";
+
   private static final int FILL_STEP_BYTES = 1 << 20;
 
   /** Covers the rounding of a write to blocks. */
@@ -29,7 +35,10 @@ final class SpaceReserve {
 
   private final Disk disk;
   private final Path directory;
-  private final Path path;
+
+  /** The file in use, or null before the first access. */
+  private @Nullable Path currentPath;
+
   private volatile boolean depleted;
   private volatile long sizeBytes;
 
@@ -41,7 +50,6 @@ final class SpaceReserve {
   SpaceReserve(Disk disk, Path directory) {
     this.disk = disk;
     this.directory = directory;
-    path = directory.resolve("reserve");
   }
 
   /** Returns true from a release, or a failure to fill the file, until it can be filled again. */
@@ -76,6 +84,53 @@ final class SpaceReserve {
     if (!depleted && filledBytes >= targetBytes) {
       return;
     }
+    Path path = getPath();
+    try {
+      extendFile(path, targetBytes, availableBytes);
+    } catch (IOException e) {
+      // With less space, the failure may be that of a full disk, which needs the existing file.
+      if (availableBytes < targetBytes) {
+        throw e;
+      }
+      Path replacement =
+          directory.resolve(path.endsWith(FILE_NAME) ? REPLACEMENT_FILE_NAME : FILE_NAME);
+      try {
+        extendFile(replacement, targetBytes, availableBytes);
+      } catch (IOException replacementFailure) {
+        deleteIfPossible(replacement);
+        e.addSuppressed(replacementFailure);
+        throw e;
+      }
+      LOG.warn("Replaced {} with {}: {}", path, replacement, e.toString());
+      currentPath = replacement;
+      deleteIfPossible(path);
+    }
+  }
+
+  private Path getPath() {
+    if (currentPath == null) {
+      currentPath = directory.resolve(FILE_NAME);
+      Path replacement = directory.resolve(REPLACEMENT_FILE_NAME);
+      try {
+        if (disk.exists(replacement)) {
+          currentPath = replacement;
+        }
+      } catch (IOException e) {
+        LOG.warn("Ignoring {}: {}", replacement, e.toString());
+      }
+    }
+    return currentPath;
+  }
+
+  private void deleteIfPossible(Path path) {
+    try {
+      disk.deleteFile(path);
+    } catch (IOException e) {
+      LOG.debug("Cannot delete {}", path, e);
+    }
+  }
+
+  private void extendFile(Path path, long targetBytes, long availableBytes) throws IOException {
     try (DiskFile file = disk.exists(path) ? disk.openFile(path) : disk.createFile(path)) {
       long size = file.getSize();
       sizeBytes = size;
@@ -95,6 +150,7 @@ final class SpaceReserve {
 
   /** Returns whether any space was freed. */
   private synchronized boolean release(int byteCount, IOException cause) {
+    Path path = getPath();
     if (!depleted) {
       LOG.warn("Taking space from {}, because a write failed: {}", path, cause.toString());
     }
