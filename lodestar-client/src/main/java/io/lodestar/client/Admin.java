@@ -282,7 +282,8 @@ public final class Admin {
   /**
    * Like {@link #confirmDisk}, but also accepts a disk that counts as old, as the original does
    * after a trial run of its copy at the same path. Writes that the copy acknowledged are lost
-   * unnoticed. A disk that lacks a replica's log is still refused.
+   * unless they are tiered. A bucket whose log conflicts with history continues from the end of
+   * history in a new epoch. A disk that lacks a replica's log is still refused.
    */
   @CanIgnoreReturnValue
   public boolean forceConfirmDisk(int nodeId) {

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * @param index the index of the entry that holds it; 0 for the configuration of a new group
  * @param term the term of that entry
  * @param placementVersion the version of the newest {@link Placement} that a leader has acted on
- * @param epoch grows whenever lost voters are removed by force. Entries that were committed in an
- *     earlier epoch may be missing from the log.
+ * @param epoch grows whenever lost voters are removed by force, and on request. Entries that were
+ *     committed in an earlier epoch may be missing from the log.
  */
 public record Configuration(
     long index,

@@ -3,7 +3,8 @@ package io.lodestar.raft;
 /**
  * Chooses the numbers of new epochs. A saved position names its epoch by number, so none may be
  * used twice, even by a replica whose log has missed earlier epochs. Each epoch needs another lost
- * node, so the count of lost nodes bounds the numbers that were used.
+ * node, so the count of lost nodes bounds the numbers that were used, apart from those of {@link
+ * RaftReplica#requestEpoch}.
  */
 final class EpochNumbers {
   private static final int NUMBERS_PER_LOG = 10_000;

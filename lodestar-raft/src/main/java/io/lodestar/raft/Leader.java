@@ -20,7 +20,9 @@ final class Leader {
   private final long termStartIndex;
 
   /** The epoch of which this log had every committed entry at the election, or -1. */
-  private final int completeEpoch;
+  private int completeEpoch;
+
+  private int minEpoch;
 
   /** The entry that must be applied before this leader serves; unknown until lost nodes are out. */
   private long servingIndex;
@@ -75,6 +77,12 @@ final class Leader {
 
   long getServingIndex() {
     return servingIndex;
+  }
+
+  void requestEpoch(int newMinEpoch) {
+    minEpoch = newMinEpoch;
+    completeEpoch = -1;
+    servingIndex = Long.MAX_VALUE;
   }
 
   long propose(byte[] payload) {
@@ -272,7 +280,7 @@ final class Leader {
               ? completeEpoch + 1
               : EpochNumbers.chooseForIncompleteLog(
                   current.epoch(), state.context.getLostNodes().size());
-      appendConfiguration(voters, learners, current.placementVersion(), epoch);
+      appendConfiguration(voters, learners, current.placementVersion(), Math.max(epoch, minEpoch));
       servingIndex = state.log.getLastIndex();
       return true;
     }

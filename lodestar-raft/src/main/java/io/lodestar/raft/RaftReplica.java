@@ -374,6 +374,17 @@ public final class RaftReplica {
     return leader != null && state.appliedIndex >= leader.getServingIndex();
   }
 
+  /**
+   * If this replica leads, it stops serving until it has committed a configuration with a new epoch
+   * of at least {@code minEpoch}. The driver calls this if the log has lost committed entries.
+   */
+  public void requestEpoch(int minEpoch) {
+    Leader leader = roles.getLeader();
+    if (leader != null) {
+      leader.requestEpoch(minEpoch);
+    }
+  }
+
   /** Returns true if this leader's election proved that no entry of {@code epoch} was lost. */
   public boolean hasCompleteLog(int epoch) {
     Leader leader = roles.getLeader();

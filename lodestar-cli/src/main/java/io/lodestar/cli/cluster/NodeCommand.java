@@ -103,7 +103,7 @@ public final class NodeCommand {
       @Option(
               names = "--force",
               description =
-                  "Also accepts an original that counts as old because a copy of it has run. Writes that the copy acknowledged are lost.")
+                  "Also accepts an original that counts as old because a copy of it has run, and continues buckets that conflict with history from its end. Their untiered writes are lost.")
           boolean isForced,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOptions output) {

@@ -71,6 +71,7 @@ public final class Bucket implements StateMachine {
   private final Lookups lookups;
   private final HistoryLagMeter lagMeter;
   private final ElectionQueue electionQueue;
+  private final HistoryGuard historyGuard;
   private TableInfo table;
   private LogState state;
   private HotLog hotLog;
@@ -102,6 +103,7 @@ public final class Bucket implements StateMachine {
     appliedNanos = context.loop().getNanoTime();
     electionQueue = new ElectionQueue(context.loop());
     changelog = new BucketChangelog(this, context.clock());
+    historyGuard = new HistoryGuard(this, context.loop());
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
     keyStore = new KeyStore(context, table.getGroupId(bucket));
     byte[] durableState = index.getDurableState();
@@ -141,6 +143,10 @@ public final class Bucket implements StateMachine {
 
   public Changelog getChangelog() {
     return changelog;
+  }
+
+  public HistoryGuard getHistoryGuard() {
+    return historyGuard;
   }
 
   public long getGroupId() {
@@ -194,9 +200,13 @@ public final class Bucket implements StateMachine {
   }
 
   public void submitWrites(Responder responder, WriteRun run) {
+    String historyRefusal = historyGuard.findWriteRefusal();
     if (leader == null) {
       responder.refuseRun(
           run, Refusal.NOT_LEADER, replica.getLeaderId(), "this replica does not lead the bucket");
+    } else if (historyRefusal != null) {
+      renewKey(run);
+      responder.refuseRun(run, Refusal.NOT_READY, 0, historyRefusal);
     } else if (!isReady()
         || Schema.extractColumnCount(run.schemaId()) > table.schema().getColumnCount()) {
       renewKey(run);
@@ -367,6 +377,7 @@ public final class Bucket implements StateMachine {
       leader.onApplied();
     }
     if (batch.changeCount() > 0) {
+      historyGuard.onChangesApplied(index);
       lagMeter.recordChanges(batch.baseOffset(), appliedNanos);
       context.listener().onChanges(changelog, batch);
     }
@@ -538,7 +549,7 @@ public final class Bucket implements StateMachine {
   }
 
   private boolean isServing() {
-    return isLeader() && isReady() && !dropped;
+    return isLeader() && isReady() && !dropped && !historyGuard.hasConflict();
   }
 
   private void startLeading() {
@@ -553,6 +564,7 @@ public final class Bucket implements StateMachine {
       leader.startExpiry(getEntryAgeNanos());
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
+      historyGuard.compareLog();
       proposeMissingFence();
       context.listener().onLeadershipChange(changelog);
       electionQueue.onLeaderElected();
@@ -603,6 +615,7 @@ public final class Bucket implements StateMachine {
     hotLog.close();
     hotLog = new HotLog(bucket, replica, state, new HotLogIndex(state.getPosition()));
     hotLog.advanceTieredOffset(tieredOffset);
+    historyGuard.resetComparison();
   }
 
   private void adoptLoggedSchema() {

@@ -113,6 +113,11 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
+  public HistoryGuard getHistoryGuard() {
+    return bucket.getHistoryGuard();
+  }
+
+  @Override
   public void advanceTieredOffset(long offset) {
     bucket.getHotLog().advanceTieredOffset(offset);
     bucket.getLagMeter().onTieredOffsetReported();

@@ -90,6 +90,9 @@ public interface Changelog {
   /** Returns how far {@link #readChanges} can exceed its limit, since it reads whole entries. */
   int getMaxEntryBytes();
 
+  /** Returns what decides how much of the log counts as tiered. */
+  HistoryGuard getHistoryGuard();
+
   /** Allows the deletion of the log below {@code offset}, once its commit marker is durable. */
   void advanceTieredOffset(long offset);
 

@@ -66,7 +66,7 @@ final class Lookups {
     /** Returns false, having refused or deferred the lookup, if it cannot be answered now. */
     final boolean checkAnswerable() {
       if (!isServing.getAsBoolean()) {
-        refuse(Refusal.NOT_READY, "the replica is catching up");
+        refuse(Refusal.NOT_READY, "the replica is catching up, or its log conflicts with history");
         return false;
       }
       if (responder.isCongested()) {

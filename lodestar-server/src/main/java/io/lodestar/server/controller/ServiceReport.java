@@ -36,7 +36,9 @@ public record ServiceReport(
     /** Its replica of the controller is recovering, lacks committed entries or knows no leader. */
     CONTROLLER_REPLICA_UNREADY,
     /** It is known to have lost the only replica of a bucket. */
-    SOLE_REPLICA_LOST
+    SOLE_REPLICA_LOST,
+    /** It leads a bucket whose log is behind history, or differs from it. */
+    LOG_CONFLICTS_WITH_HISTORY
   }
 
   public static final ServiceReport HEALTHY =

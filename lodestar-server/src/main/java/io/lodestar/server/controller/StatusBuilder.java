@@ -87,7 +87,8 @@ public final class StatusBuilder {
     addBucketProblem(
         problems,
         Kind.LEADER_NOT_READY,
-        "a leader that waits for its index or for history. Writes and lookups fail there.");
+        "a leader that waits for its index or for history. Writes and lookups fail there."
+            + describeConflicts());
     addBucketProblem(
         problems,
         Kind.WRITES_REFUSED,
@@ -274,6 +275,26 @@ public final class StatusBuilder {
     advisor.addLeaderlessBucket(placement);
     recordAffectedBucket(Kind.NO_LEADER, table);
     return BucketHealth.UNAVAILABLE;
+  }
+
+  private String describeConflicts() {
+    List<Integer> nodeIds =
+        metadata.getMembers().stream()
+            .map(member -> tracker.findLiveReport(member.info().id()))
+            .filter(
+                report ->
+                    report != null
+                        && report
+                            .service()
+                            .conditions()
+                            .contains(ServiceReport.Condition.LOG_CONFLICTS_WITH_HISTORY))
+            .map(report -> report.node().id())
+            .toList();
+    return nodeIds.isEmpty()
+        ? ""
+        : " A log conflicts with history on nodes "
+            + nodeIds
+            + ", whose disks are older copies: start them on their newest disks, or run 'lodestar node confirm-disk ID --force' to discard the writes that history lacks.";
   }
 
   private BucketHealth assessLedBucket(

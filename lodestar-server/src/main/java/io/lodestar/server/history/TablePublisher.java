@@ -229,13 +229,9 @@ final class TablePublisher {
       TieringRpcs.GetTieredOffsets request) {
     return getMarkedHead(request.tableUuid())
         .thenApply(
-            head -> {
-              long[] offsets = head.tiered().offsets();
-              return new TieringRpcs.TieredOffsets(
-                  Arrays.stream(request.buckets())
-                      .mapToLong(bucket -> offsets[state.checkBucket(bucket)])
-                      .toArray());
-            });
+            head ->
+                TieringRpcs.TieredOffsets.of(
+                    head, Arrays.stream(request.buckets()).map(state::checkBucket).toArray()));
   }
 
   /** Like {@link #findLastMarkedHead}, for a call that names {@code tableUuid}. */

@@ -5,7 +5,11 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Frontier;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.server.bucket.HistoryFence;
+import io.lodestar.server.bucket.TieredEnd;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +44,20 @@ public final class TieringRpcs {
   /** Asks how far {@code buckets} are tiered. */
   public record GetTieredOffsets(int tableId, UUID tableUuid, int[] buckets) {}
 
-  /**
-   * The offsets in a commit marker that has been written, in the order of the requested buckets.
-   */
-  public record TieredOffsets(long[] offsets) {}
+  /** The ends in a commit whose marker has been written, in the order of the requested buckets. */
+  public record TieredOffsets(long[] offsets, long[] timestamps, int[] epochs) {
+    public static TieredOffsets of(Head head, int[] buckets) {
+      Frontier tiered = head.tiered();
+      return new TieredOffsets(
+          Arrays.stream(buckets).mapToLong(bucket -> tiered.offsets()[bucket]).toArray(),
+          Arrays.stream(buckets).mapToLong(bucket -> tiered.timestamps()[bucket]).toArray(),
+          Arrays.stream(buckets).map(head.listEpochs()::getLastEpoch).toArray());
+    }
+
+    public TieredEnd getEnd(int index) {
+      return new TieredEnd(offsets[index], timestamps[index], epochs[index]);
+    }
+  }
 
   /** Asks a node to tier a table without waiting for the tiering interval. */
   public record StartRound(int tableId) {}

@@ -14,6 +14,7 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.raft.DiskState;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.ReplicaHost;
@@ -56,11 +57,13 @@ final class DiskConfirmer {
 
   private final NodeContext node;
   private final NodeStart start;
+  private final List<Shard> shards;
   private final List<LoopHost> hosts = new ArrayList<>();
   private boolean confirmed;
 
   DiskConfirmer(NodeContext node, StorageOpener.ReplicatedLog controllerLog, List<Shard> shards) {
     this.node = node;
+    this.shards = shards;
     start = new NodeStart(node.self().id(), controllerLog.startId());
     hosts.add(
         new LoopHost(node.controlLoop(), controllerLog.host(), controllerLog.host()::confirmDisk));
@@ -105,6 +108,34 @@ final class DiskConfirmer {
     if (!request.equals(start)) {
       throw createRefusal("the node has restarted since the command began");
     }
+    CompletableFuture<Confirmation> confirmation = confirmUnprovenDisk(isForced);
+    return isForced ? confirmation.thenCompose(this::acceptHistoryLoss) : confirmation;
+  }
+
+  /** Lets the buckets whose logs conflict with history continue from its end. */
+  private CompletableFuture<Confirmation> acceptHistoryLoss(Confirmation confirmation) {
+    return Futures.collectAll(
+            shards.stream()
+                .map(
+                    shard ->
+                        CompletableFuture.supplyAsync(() -> acceptLoss(shard), shard.getLoop()))
+                .toList())
+        .thenApplyAsync(
+            conflicts -> conflicts.contains(true) ? new Confirmation(true) : confirmation,
+            node.controlLoop());
+  }
+
+  /** Returns whether a bucket of {@code shard} had a conflict. Runs on the shard's loop. */
+  private static boolean acceptLoss(Shard shard) {
+    boolean hadConflict = false;
+    for (Bucket bucket : shard.getBuckets()) {
+      hadConflict |= bucket.getHistoryGuard().hasConflict();
+      bucket.getHistoryGuard().acceptLoss();
+    }
+    return hadConflict;
+  }
+
+  private CompletableFuture<Confirmation> confirmUnprovenDisk(boolean isForced) {
     if (confirmed) {
       return completedFuture(new Confirmation(false));
     }

@@ -9,6 +9,7 @@ import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,19 +53,25 @@ final class ServiceChecker {
     Map<Integer, Long> lags = new TreeMap<>();
     Map<Long, CommitWait> waits = new TreeMap<>();
     boolean isBlocked = false;
-    boolean hasLostOnlyCopy = false;
+    Set<ServiceReport.Condition> conditions = EnumSet.noneOf(ServiceReport.Condition.class);
     for (Bucket bucket : shard.getBuckets()) {
       Replica replica = bucket.getReplica();
       boolean isLeaderless = replica.getLeaderId() == NodeInfo.NO_NODE;
       isBlocked |= isLeaderless && replica.isRecovering();
-      hasLostOnlyCopy |= replica.hasLostOnlyCopy();
+      if (replica.hasLostOnlyCopy()) {
+        conditions.add(ServiceReport.Condition.SOLE_REPLICA_LOST);
+      }
+      boolean hasConflict = bucket.getHistoryGuard().hasConflict();
+      if (hasConflict) {
+        conditions.add(ServiceReport.Condition.LOG_CONFLICTS_WITH_HISTORY);
+      }
       long lagMillis = replica.isLeader() || isLeaderless ? pollLagMillis(bucket.getLagMeter()) : 0;
       if (lagMillis > maxLagMillis) {
         lags.merge(bucket.getTable().id(), lagMillis, Math::max);
       }
       if (replica.isLeader() && !bucket.isDropped()) {
         long groupId = replica.getGroupId();
-        if (!bucket.isLeader() || !bucket.isReady()) {
+        if (!bucket.isLeader() || !bucket.isReady() || hasConflict) {
           unready.put(groupId, unreadySinceNanos.getOrDefault(groupId, nowNanos));
         } else if (refusesWrites || bucket.isOutOfSpace()) {
           readOnlyIds.add(groupId);
@@ -96,7 +103,7 @@ final class ServiceChecker {
             .map(Map.Entry::getKey)
             .toList(),
         getOverdueStallMillis(shard.getWal()),
-        hasLostOnlyCopy ? List.of(ServiceReport.Condition.SOLE_REPLICA_LOST) : List.of());
+        List.copyOf(conditions));
   }
 
   /** A measurement reads the age of a change from before the restart, for the next report. */

@@ -404,6 +404,12 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public void requestEpoch(int minEpoch) {
+    raft.requestEpoch(minEpoch);
+    wake();
+  }
+
+  @Override
   public boolean hasCompleteLog(int epoch) {
     return raft.hasCompleteLog(epoch);
   }
@@ -444,7 +450,7 @@ final class HostedReplica implements Replica {
   }
 
   private boolean isServingTermCurrent() {
-    return raft.isLeader() && raft.getTerm() == servingTerm;
+    return raft.isServing() && raft.getTerm() == servingTerm;
   }
 
   private long countUnappliedEntries() {

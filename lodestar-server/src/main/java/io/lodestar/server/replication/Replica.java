@@ -156,6 +156,9 @@ public interface Replica {
   /** Returns true while a member has been declared lost and the epoch has yet to grow. */
   boolean hasLostMember();
 
+  /** See {@link RaftReplica#requestEpoch}. */
+  void requestEpoch(int minEpoch);
+
   /** See {@link RaftReplica#hasCompleteLog}. */
   boolean hasCompleteLog(int epoch);
 

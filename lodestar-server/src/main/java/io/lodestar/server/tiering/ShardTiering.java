@@ -7,6 +7,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryFence;
+import io.lodestar.server.bucket.HistoryGuard;
 import io.lodestar.server.context.ControllerClient;
 import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.server.tiering.TieringDelegator.Delegation;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,9 +39,14 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
    *
    * @param backlogs the led buckets with changes to write
    * @param untieredTableIds the tables whose replicas await a marker
+   * @param reopenedTableIds those of them that await the first read of history since a restart
    * @param groupIds all replicas, leaders and followers
    */
-  record BacklogReport(List<Backlog> backlogs, Set<Integer> untieredTableIds, long[] groupIds) {}
+  record BacklogReport(
+      List<Backlog> backlogs,
+      Set<Integer> untieredTableIds,
+      Set<Integer> reopenedTableIds,
+      long[] groupIds) {}
 
   private final EventLoop loop;
   private final ControllerClient controller;
@@ -70,6 +77,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   @Override
   public void onOpen(Changelog changelog) {
     changelogs.put(changelog.getGroupId(), changelog);
+    changelog.getHistoryGuard().start();
   }
 
   @Override
@@ -131,14 +139,15 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   /**
    * Reads the next changes of {@code backlog} for a file of {@code schema}. It calls {@code
-   * callback} on the shard's loop, with no batch if the replica is gone.
+   * callback} on the shard's loop, with no batch if the replica is gone or its log is not known to
+   * continue history.
    */
   void readChanges(Backlog backlog, Schema schema, long fromOffset, Consumer<ChangeRun> callback) {
     loop.execute(
         () -> {
           long groupId = backlog.groupId();
           Changelog changelog = changelogs.get(groupId);
-          if (changelog == null) {
+          if (changelog == null || !changelog.getHistoryGuard().continuesHistory()) {
             callback.accept(new ChangeRun.Batches(List.of()));
             return;
           }
@@ -186,13 +195,22 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   }
 
   /** Passes the offsets of a commit marker to the table's replicas, leaders and followers. */
-  void advanceTieredOffsets(TableInfo table, int[] buckets, long[] tieredOffsets) {
+  void advanceTieredOffsets(TableInfo table, int[] buckets, TieringRpcs.TieredOffsets offsets) {
+    notifyGuards(table, buckets, (guard, index) -> guard.reportHistory(offsets.getEnd(index)));
+  }
+
+  void reportReadFailure(TableInfo table, int[] buckets) {
+    notifyGuards(table, buckets, (guard, _) -> guard.reportReadFailure());
+  }
+
+  /** Calls {@code action} with each local replica's guard and its index in {@code buckets}. */
+  private void notifyGuards(TableInfo table, int[] buckets, ObjIntConsumer<HistoryGuard> action) {
     loop.execute(
         () -> {
           for (int index = 0; index < buckets.length; index++) {
             Changelog changelog = changelogs.get(table.getGroupId(buckets[index]));
             if (changelog != null) {
-              changelog.advanceTieredOffset(tieredOffsets[index]);
+              action.accept(changelog.getHistoryGuard(), index);
             }
           }
         });
@@ -200,10 +218,15 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   private BacklogReport createReport() {
     var report =
-        new BacklogReport(new ArrayList<>(), new TreeSet<>(), changelogs.keySet().toLongArray());
+        new BacklogReport(
+            new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), changelogs.keySet().toLongArray());
     for (Changelog changelog : changelogs.values()) {
       long endOffset = changelog.getEndOffset();
-      if (endOffset > changelog.getTieredOffset()) {
+      HistoryGuard guard = changelog.getHistoryGuard();
+      if (guard.awaitsFirstRead()) {
+        report.reopenedTableIds().add(changelog.getTable().id());
+      }
+      if (endOffset > changelog.getTieredOffset() || guard.needsReport()) {
         report.untieredTableIds().add(changelog.getTable().id());
       }
       // An accepted offset is asked for again until it is tiered: a forced recovery can revoke it.

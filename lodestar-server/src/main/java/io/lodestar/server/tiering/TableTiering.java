@@ -83,6 +83,11 @@ final class TableTiering {
     }
   }
 
+  /** See {@link TieredOffsetPoller#readHead}. */
+  void readHead(List<Integer> localBuckets) {
+    offsetPoller.readHead(localBuckets);
+  }
+
   /** Returns whether the last round failed, or the current one has taken more than an interval. */
   boolean isStalled() {
     return lastRoundFailed

@@ -3,21 +3,19 @@ package io.lodestar.server.tiering;
 import com.google.common.primitives.Ints;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.history.metadata.Marker;
 import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.TieringRpcs;
-import java.util.Arrays;
+import io.lodestar.server.history.TieringRpcs.TieredOffsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a node's replicas of one table how far they are tiered. Runs on the control loop.
  *
  * <p>The offsets always come from a commit marker that has been written. The controller's leader
  * quotes those of this node's buckets, so the cost is independent of the cluster's size. Only if it
- * cannot does the node read the marker, which has an offset for every bucket.
+ * cannot, and after a restart, does the node read the marker and its head, which has every bucket.
  */
 final class TieredOffsetPoller {
   private static final long MAX_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -33,6 +31,7 @@ final class TieredOffsetPoller {
   private final long intervalNanos;
   private long requestedAtNanos;
   private boolean isRequesting;
+  private boolean isReadingHead;
 
   TieredOffsetPoller(
       TieringContext context, HistoryService history, List<ShardTiering> shards, TableInfo table) {
@@ -68,7 +67,7 @@ final class TieredOffsetPoller {
             new TieringRpcs.GetTieredOffsets(table.id(), table.uuid(), buckets),
             Math.clamp(
                 context.intervalNanos(), TimeUnit.SECONDS.toNanos(1), MAX_CALL_TIMEOUT_NANOS))
-        .thenApply(response -> checkOffsetCount(response.offsets(), buckets.length))
+        .thenApply(response -> checkOffsetCount(response, buckets.length))
         .exceptionallyCompose(_ -> history.readBlobStore(() -> readMarkerOffsets(buckets)))
         .whenComplete(
             (offsets, failure) -> {
@@ -80,18 +79,39 @@ final class TieredOffsetPoller {
             });
   }
 
-  private static long[] checkOffsetCount(long @Nullable [] offsets, int bucketCount) {
-    if (offsets == null || offsets.length != bucketCount) {
-      throw new MalformedDataException(
-          "the response lacks one offset for each of " + bucketCount + " buckets");
+  /** Reads the blob store at once, since writes wait and the controller may not be up yet. */
+  void readHead(List<Integer> localBuckets) {
+    if (isReadingHead) {
+      return;
     }
-    return offsets;
+    isReadingHead = true;
+    int[] buckets = Ints.toArray(localBuckets);
+    history
+        .readBlobStore(() -> readMarkerOffsets(buckets))
+        .whenComplete(
+            (offsets, failure) -> {
+              isReadingHead = false;
+              for (ShardTiering shard : shards) {
+                if (failure == null) {
+                  shard.advanceTieredOffsets(table, buckets, offsets);
+                } else {
+                  shard.reportReadFailure(table, buckets);
+                }
+              }
+            });
   }
 
-  private long[] readMarkerOffsets(int[] buckets) {
-    Marker marker = history.getReader().findMarker(table.uuid());
-    return marker == null
-        ? new long[buckets.length]
-        : Arrays.stream(buckets).mapToLong(bucket -> marker.tieredOffsets()[bucket]).toArray();
+  private static TieredOffsets checkOffsetCount(TieredOffsets response, int bucketCount) {
+    if (response.offsets() == null
+        || response.timestamps() == null
+        || response.offsets().length != bucketCount) {
+      throw new MalformedDataException(
+          "the response lacks an offset and a timestamp for each of " + bucketCount + " buckets");
+    }
+    return response;
+  }
+
+  private TieredOffsets readMarkerOffsets(int[] buckets) {
+    return TieredOffsets.of(history.getReader().openIndex(table).getHead(), buckets);
   }
 }

@@ -21,8 +21,10 @@ import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,9 @@ public final class TieringService {
 
   /** A partial page that waits for the next file adds at most this fraction to the lag. */
   private static final int DEFERRALS_PER_INTERVAL = 6;
+
+  /** Leaves the blob store's readers to clients after a restart with many tables. */
+  private static final int MAX_HEAD_READ_COUNT = 16;
 
   private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -163,12 +168,15 @@ public final class TieringService {
       }
     }
     ListMultimap<Integer, Integer> bucketsByTable = ArrayListMultimap.create();
+    Set<Integer> reopenedTableIds = new TreeSet<>();
     for (ShardTiering.BacklogReport shardReport : reports) {
+      reopenedTableIds.addAll(shardReport.reopenedTableIds());
       for (long groupId : shardReport.groupIds()) {
         bucketsByTable.put(GroupIds.getTableId(groupId), GroupIds.getBucket(groupId));
       }
     }
     reports.clear();
+    List<Integer> readTableIds = reopenedTableIds.stream().limit(MAX_HEAD_READ_COUNT).toList();
     ClusterMetadata metadata = node.metadata().get();
     tables.keySet().retainAll(metadata.tables().keySet());
     List<Backlog> stalledBacklogs = new ArrayList<>();
@@ -184,6 +192,9 @@ public final class TieringService {
                 tables.computeIfAbsent(
                     tableId,
                     _ -> new TableTiering(context, history, shards, table.info(), this::findRelay));
+            if (readTableIds.contains(tableId)) {
+              tiering.readHead(bucketsByTable.get(tableId));
+            }
             tiering.poll(backlogs, bucketsByTable.get(tableId));
             polledTables.add(tiering);
             if (tiering.isStalled()) {

@@ -11,6 +11,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.Epoch;
+import io.lodestar.server.bucket.HistoryGuard;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.testkit.simulation.Simulation;
 import java.util.ArrayList;
@@ -174,6 +175,11 @@ final class FakeChangelog implements Changelog {
   @Override
   public long estimateBytesFrom(long offset) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public HistoryGuard getHistoryGuard() {
+    throw new UnsupportedOperationException("streams do not compare the log with history");
   }
 
   @Override

@@ -1,0 +1,171 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.admin.DiskRpcs;
+import io.lodestar.core.admin.DiskRpcs.NodeReference;
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.cluster.RecordingClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All nodes reboot on backups of their disks, after later changes were tiered. */
+class LogBehindHistoryScenarioTest {
+  private static final int TIERED_WRITE_COUNT = 5;
+  private static final String WARNING = "A log conflicts with history";
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void writeWaitsUntilTheOperatorStartsAnEpochAtTheEndOfHistory(int nodeCount) {
+    Scenario scenario = createScenario(nodeCount);
+    long historyEndOffset = tierWritesAndRestoreDisks(scenario);
+
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    CompletableFuture<WriteRecord> write = addClient(scenario).write(Scenario.addStock(1));
+    scenario.runMillis(15_000);
+
+    assertThat(write).isNotDone();
+    scenario.waitForStatusText(WARNING);
+    acceptLoss(scenario);
+    scenario.await(write);
+    assertContinuesFromHistory(scenario, historyEndOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 8})
+  void writesDuringBlobOutageAreNeitherTieredNorCountedAsTiered(int writeCount) {
+    Scenario scenario = createScenario(3);
+    long historyEndOffset = tierWritesAndRestoreDisks(scenario);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    for (int count = 0; count < writeCount; count++) {
+      scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    }
+
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.runMillis(40_000);
+
+    assertThat(listReplicas(scenario))
+        .allSatisfy(
+            bucket ->
+                assertThat(bucket.getChangelog().getTieredOffset())
+                    .isLessThanOrEqualTo(historyEndOffset - TIERED_WRITE_COUNT));
+    scenario.waitForStatusText(WARNING);
+    acceptLoss(scenario);
+    assertContinuesFromHistory(scenario, historyEndOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void forcedConfirmationOfCurrentDisksKeepsUntieredWrites(int nodeCount) {
+    Scenario scenario = createScenario(nodeCount);
+    waitUntilTiered(scenario);
+    scenario.measureWrite();
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.awaitLeader();
+
+    acceptLoss(scenario);
+
+    scenario.verify();
+    assertThat(listReplicas(scenario)).allMatch(bucket -> bucket.getEpoch().number() == 0);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restored-disks-lose-writes",
+      symptom = "the offset of the write.*to be greater than or equal to")
+  void writeDuringBlobOutageTakesNoTieredOffset() {
+    Scenario scenario = createScenario(3);
+    long historyEndOffset = tierWritesAndRestoreDisks(scenario);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+
+    WriteRecord write = scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+
+    assertThat(write.offset())
+        .as("the offset of the write")
+        .isGreaterThanOrEqualTo(historyEndOffset);
+  }
+
+  private static Scenario createScenario(int nodeCount) {
+    var cluster = new SimulatedCluster(new Simulation(1), nodeCount, Map.of());
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, nodeCount));
+    scenario.stopLoad();
+    scenario.runMillis(1000);
+    return scenario;
+  }
+
+  /** Returns the end of history. The nodes are down. */
+  private static long tierWritesAndRestoreDisks(Scenario scenario) {
+    // Readers beyond the end of the backups would fail.
+    scenario.workload.discardClients();
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    List<MemoryDisk> backups = nodes.stream().map(node -> node.getDisk().copy()).toList();
+    for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
+      scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+    }
+    waitUntilTiered(scenario);
+    long endOffset = listReplicas(scenario).getFirst().getEndOffset();
+    for (SimulatedNode node : nodes) {
+      node.cutPower(/* keepsWitness= */ false);
+      node.replaceDisk(backups.get(nodes.indexOf(node)));
+      scenario.network.resetConnections(node.getHostName(), 1);
+    }
+    return endOffset;
+  }
+
+  private static void acceptLoss(Scenario scenario) {
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      var context = getContext(scenario.workload.getAdminClient());
+      var start =
+          scenario.await(context.call(DiskRpcs.GET_NODE_START, new NodeReference(node.getId())));
+      scenario.await(context.call(DiskRpcs.FORCE_CONFIRM_DISK, start));
+    }
+  }
+
+  private static void assertContinuesFromHistory(Scenario scenario, long historyEndOffset) {
+    WriteRecord write = scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+    assertThat(write.outcome()).isEqualTo(WriteRecord.Outcome.APPLIED);
+    assertThat(write.offset()).isGreaterThanOrEqualTo(historyEndOffset);
+    waitUntilTiered(scenario);
+    for (Bucket bucket : listReplicas(scenario)) {
+      assertThat(bucket.getEpoch().number()).isEqualTo(1);
+      assertThat(bucket.getEpoch().commonEndOffset()).isEqualTo(historyEndOffset);
+    }
+    assertThat(scenario.readStock(addClient(scenario)))
+        .isEqualTo(TIERED_WRITE_COUNT + write.offset() + 1 - historyEndOffset);
+  }
+
+  private static void waitUntilTiered(Scenario scenario) {
+    scenario.runMillis(1000);
+    scenario.cluster.pollUntil(
+        "every change is tiered",
+        () ->
+            listReplicas(scenario).stream()
+                .allMatch(
+                    bucket -> bucket.getChangelog().getTieredOffset() == bucket.getEndOffset()));
+  }
+
+  private static RecordingClient addClient(Scenario scenario) {
+    return scenario.workload.addClient(SimulatedCluster.TIMEOUT);
+  }
+
+  private static List<Bucket> listReplicas(Scenario scenario) {
+    return scenario.cluster.getNodes().stream()
+        .flatMap(node -> node.listBuckets().stream())
+        .toList();
+  }
+}
