@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving side of replication, for the leader of the current term. */
 final class Follower {
-  private record DroppedEntry(long leaderTerm, long index, long entryTerm, int byteCount) {}
+  private record DroppedEntry(long leaderTerm, long index, boolean mayUseReserve, int byteCount) {}
 
   private final ReplicaState state;
 
@@ -61,8 +61,9 @@ final class Follower {
       if (index > log.getLastIndex()
           || (index > log.getStartIndex() && log.getTerm(index) != entry.term())) {
         int byteCount = entry.payload().length;
-        if (entry.type() == Entry.COMMAND && !hasSpace(append, index, entry.term(), byteCount)) {
-          dropped = new DroppedEntry(state.term, index, entry.term(), byteCount);
+        if (entry.type() == Entry.COMMAND
+            && !hasSpace(append, index, mayUseReserve(entry), byteCount)) {
+          dropped = new DroppedEntry(state.term, index, mayUseReserve(entry), byteCount);
           index--;
           break;
         }
@@ -126,14 +127,18 @@ final class Follower {
   }
 
   /**
-   * Returns whether a command of {@code entryTerm} may be appended. A leader must commit its term's
-   * first entry before any replica can apply, tier and compact the entries before it, so those may
-   * use the reserve.
+   * A leader must commit its term's first entry, and the command that starts a pending epoch,
+   * before any replica can apply, tier and compact the entries before them.
    */
-  private boolean hasSpace(Append append, long index, long entryTerm, int byteCount) {
+  private boolean mayUseReserve(Entry command) {
+    return command.term() < state.term || state.context.startsEpoch(command.payload());
+  }
+
+  /** Returns whether a command may be appended. */
+  private boolean hasSpace(Append append, long index, boolean mayUseReserve, int byteCount) {
     return !state.context.isOutOfSpace()
         || (index > append.commitIndex()
-            && entryTerm < append.term()
+            && mayUseReserve
             && state.context.hasReserveFor(byteCount));
   }
 
@@ -142,7 +147,7 @@ final class Follower {
     return dropped != null
         && dropped.leaderTerm() == state.term
         && dropped.index() > verifiedIndex
-        && !hasSpace(append, dropped.index(), dropped.entryTerm(), dropped.byteCount());
+        && !hasSpace(append, dropped.index(), dropped.mayUseReserve(), dropped.byteCount());
   }
 
   private void recordMatch(long index) {

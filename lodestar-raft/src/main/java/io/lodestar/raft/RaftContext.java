@@ -54,6 +54,11 @@ public interface RaftContext {
   /** Returns whether the log can take {@code byteCount} more bytes although it is out of space. */
   boolean hasReserveFor(int byteCount);
 
+  /** Returns whether {@code command} is the one with which the state machine enters an epoch. */
+  default boolean startsEpoch(byte[] command) {
+    return false;
+  }
+
   /** Returns false while this node is stopping or its disk is stalled. */
   boolean canLead();
 

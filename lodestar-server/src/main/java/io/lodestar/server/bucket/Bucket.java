@@ -384,6 +384,11 @@ public final class Bucket implements StateMachine {
   }
 
   @Override
+  public boolean startsEpoch(byte[] payload) {
+    return Entries.startsEpoch(payload);
+  }
+
+  @Override
   public boolean canApply() {
     return !checkIndexFull() && !diverged;
   }

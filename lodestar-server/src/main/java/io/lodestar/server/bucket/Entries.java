@@ -95,6 +95,13 @@ final class Entries {
     Bytes.putLong(payload, 0, computeChecksum(previousChecksum, payload));
   }
 
+  /** An epoch's entry has no changes, and the epoch as its first record. */
+  static boolean startsEpoch(byte[] payload) {
+    return payload.length > HEADER_LENGTH
+        && Bytes.getInt(payload, CHANGES_LENGTH_OFFSET) == 0
+        && payload[HEADER_LENGTH] == EPOCH;
+  }
+
   /**
    * Returns whether {@code payload} is intact, and was written after exactly the entries up to
    * {@code position}.

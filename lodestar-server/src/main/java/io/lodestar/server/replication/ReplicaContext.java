@@ -159,6 +159,11 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
+  public boolean startsEpoch(byte[] command) {
+    return replica.getStateMachine().startsEpoch(command);
+  }
+
+  @Override
   public boolean canLead() {
     return !host.isStopping() && !host.getDisk().isStalled();
   }

@@ -115,6 +115,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Returns whether {@code payload} starts an epoch, for which it may use the WAL's reserve. */
+  default boolean startsEpoch(byte[] payload) {
+    return false;
+  }
+
   /** Reports that another replica {@link #isDropped}. */
   default void markDropped() {}
 }

@@ -1,0 +1,11 @@
+# After `node remove --lost`, a full follower keeps its buckets down
+
+Status: open, for uncommitted entries that exceed the follower's reserve. The case without them is fixed.
+
+- **Found by** an independent tester (a model) of full disks.
+- **Symptom:** A follower's disk filled during a blob outage, and the third node was declared lost. After the outage, writes and lookups failed and nothing was tiered, until the disk had more space. No data was lost.
+- **Cause:** No replica tiers or cuts its log before the new epoch has started. The epoch's entry is a command of the current term, which a full follower dropped, and the quorum was both survivors.
+- **Fix:** That entry may use the WAL's reserve, like those of earlier terms. It costs a few bytes of the reserve per bucket.
+- **Still open:** If the leader's uncommitted entries exceed the reserve, the epoch's entry never reaches the follower. Tiering before the epoch would free the space, but [can publish a tail that does not continue history](bug-full-disks-block-new-leader.md); it was not attempted.
+- **Not followed up:** With no free byte on both survivors, `node remove --lost` once failed with only `No space left on device`, which names no node.
+- **Test:** `LostNodeOnFullDisksScenarioTest.fullFollowerTakesTheEntryOfTheEpoch`. `leaderServesAlthoughItsUncommittedEntriesExceedTheReserve` is expected to fail.

@@ -1,0 +1,72 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Both followers' disks fill during a blob outage, and one of them is declared lost. */
+class LostNodeOnFullDisksScenarioTest {
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(new Simulation(1), 3, Map.of("index.memory", "64MiB"));
+  private final Scenario scenario =
+      new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 3));
+
+  @Test
+  void fullFollowerTakesTheEntryOfTheEpoch() {
+    assertServesAfterOutage(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "lost-node-on-full-disks", symptom = "serving leader after the outage")
+  void leaderServesAlthoughItsUncommittedEntriesExceedTheReserve() {
+    assertServesAfterOutage(100);
+  }
+
+  private void assertServesAfterOutage(int uncommittedWriteCount) {
+    scenario.stopLoad();
+    scenario.workload.allowEpochChange();
+    Replica leader = scenario.getReplica(scenario.awaitLeader());
+    List<SimulatedNode> followers = scenario.listFollowers();
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    followers.forEach(
+        node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (2 << 20)));
+    for (int stock = 0;
+        stock < 1000 && leader.getLastIndex() - leader.getCommitIndex() < uncommittedWriteCount;
+        stock++) {
+      scenario.client.write(
+          new Operation(
+              Operation.Kind.UPSERT, KEY, stock, (stock % 2 == 0 ? "m" : "n").repeat(4000)));
+      scenario.runMillis(50);
+    }
+    scenario.runMillis(1000);
+    assertThat(leader.getLastIndex() - leader.getCommitIndex())
+        .as("uncommitted entries")
+        .isGreaterThanOrEqualTo(uncommittedWriteCount);
+    followers.getFirst().destroy();
+    scenario.runMillis(5000);
+    scenario.declareLost(followers.getFirst());
+    scenario.runMillis(3000);
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.runMillis(40_000);
+
+    assertThat(
+            cluster
+                .findLeader(scenario.groupId)
+                .flatMap(
+                    node ->
+                        node.listBuckets().stream().filter(bucket -> bucket.isLeader()).findAny()))
+        .as("serving leader after the outage")
+        .isPresent();
+    scenario.measureWrite();
+  }
+}
