@@ -92,6 +92,10 @@ final class WrittenOffsets {
     return PositionVerifier.verifyWithLeaders(table, position, buckets)
         .exceptionally(
             failure -> {
+              // Closing the client aborts the check with the error code of a loss.
+              if (table.getClient().isClosed()) {
+                return position;
+              }
               // Only a position that is several epochs old needs the permission to read.
               ExceptionUtils.findThrowable(failure, LodestarException.class)
                   .filter(
