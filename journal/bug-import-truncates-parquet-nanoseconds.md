@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** DuckDB truncates both types when it reads them, so the import never saw the digits.
 - **Fix:** DuckDB reads a private copy that declares them as integers and bytes. The import stops only at a value that has digits below a microsecond, and names the option.
 - **Test:** `ForeignFileTest.dropsNanosecondsOnlyOnRequest`. It replaces a test that expected the refusal of every `INT96` key.
-- **Cost:** Such a file is copied to the temporary directory, unless `--truncate-timestamps` is given.
+- **Cost:** Such a file is copied to the temporary directory, except one with only `INT96` if `--truncate-timestamps` is given.

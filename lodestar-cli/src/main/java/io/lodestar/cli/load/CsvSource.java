@@ -118,6 +118,11 @@ final class CsvSource implements FieldSource {
   }
 
   @Override
+  public long getSectionIndex() {
+    return dataRecords.getSectionIndex();
+  }
+
+  @Override
   public double getProgress() {
     return input.getProgress();
   }

@@ -32,6 +32,11 @@ interface FieldSource extends Closeable {
   /** Returns the number, from 1, of the line or row that was read last or that failed. */
   long getPosition();
 
+  /** Returns the number of repeated headers above the current row. */
+  default long getSectionIndex() {
+    return 0;
+  }
+
   /** Returns what {@link #getPosition} counts. */
   default String getPositionUnit() {
     return "line";

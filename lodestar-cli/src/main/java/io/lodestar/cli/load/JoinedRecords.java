@@ -41,6 +41,7 @@ final class JoinedRecords {
   private final Predicate<List<@Nullable String>> isEmpty;
   private final ArrayDeque<Entry> pendingEntries = new ArrayDeque<>();
   private long line;
+  private long sectionIndex;
   private boolean hasOtherQuoting;
 
   JoinedRecords(
@@ -70,7 +71,10 @@ final class JoinedRecords {
           Throwables.throwIfInstanceOf(requireNonNull(entry.failure()), IOException.class);
           throw (IllegalArgumentException) entry.failure();
         }
-        case HEADER, HEADER_WITH_OTHER_QUOTING -> hasOtherQuoting = entry.kind() != Kind.HEADER;
+        case HEADER, HEADER_WITH_OTHER_QUOTING -> {
+          hasOtherQuoting = entry.kind() != Kind.HEADER;
+          sectionIndex++;
+        }
         case ROW -> {
           return entry.fields();
         }
@@ -82,15 +86,24 @@ final class JoinedRecords {
           return entry.fields();
         }
         case POSSIBLE_TOTAL -> {
-          if (!precedesHeader() && pendingEntries.getFirst().kind() != Kind.END) {
+          if (!precedesHeader() && pendingEntries.getLast().kind() != Kind.END) {
             return entry.fields();
           }
+          // Rows with one value may be data, so --total-row skip cannot skip them.
+          checkArgument(
+              pendingEntries.size() == 1 || pendingEntries.getLast().kind() != Kind.END,
+              "the row %s looks like a total above a footer; delete both, or pass --total-row import if they are data",
+              entry.fields());
           checkArgument(
               options.totalRow != null,
               "the last row looks like a total; pass --total-row skip or --total-row import");
         }
       }
     }
+  }
+
+  long getSectionIndex() {
+    return sectionIndex;
   }
 
   long getLine() {

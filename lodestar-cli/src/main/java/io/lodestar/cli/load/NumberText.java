@@ -54,6 +54,7 @@ final class NumberText {
       return;
     }
     if (isAmbiguous(signed)) {
+      spellings.addEvidence(hasComma ? Evidence.AMBIGUOUS_COMMA : Evidence.AMBIGUOUS_POINT, column);
       if (hasComma || isInteger(column)) {
         spellings.addEvidence(Evidence.LOCALIZED_NUMBER, column);
       }
@@ -142,9 +143,24 @@ final class NumberText {
     return separator;
   }
 
-  /** Decides a number such as 1.234 or 1,234 by the whole file, or returns null. */
+  /**
+   * Decides a number such as 1.234 or 1,234, or returns null. Each section may have another writer,
+   * so those with such a number must agree with the whole file, unless the number stays as written.
+   */
   private @Nullable DecimalSeparator inferSeparator(Column column, boolean hasPoint) {
     Spellings file = spellings.get();
+    DecimalSeparator separator = evaluateEvidence(file, column, hasPoint);
+    Evidence ambiguity = hasPoint ? Evidence.AMBIGUOUS_POINT : Evidence.AMBIGUOUS_COMMA;
+    boolean isConfirmed =
+        (hasPoint && separator == DecimalSeparator.POINT)
+            || file.streamSections()
+                .filter(section -> section.hasEvidence(ambiguity, column))
+                .allMatch(section -> evaluateEvidence(section, column, hasPoint) == separator);
+    return isConfirmed ? separator : null;
+  }
+
+  private @Nullable DecimalSeparator evaluateEvidence(
+      Spellings file, Column column, boolean hasPoint) {
     boolean columnHasPoint = file.hasEvidence(Evidence.DECIMAL_POINT, column);
     if (columnHasPoint != file.hasEvidence(Evidence.DECIMAL_COMMA, column)) {
       return columnHasPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;

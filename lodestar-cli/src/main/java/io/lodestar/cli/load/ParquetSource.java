@@ -38,6 +38,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -123,9 +124,12 @@ final class ParquetSource implements FieldSource {
     double rowBytes = Math.max((double) byteCount / rowCount, BYTES_PER_VALUE * columns.length);
     pageRowCount = Math.clamp((long) (PAGE_BYTES / rowBytes), 1, MAX_PAGE_ROW_COUNT);
     var calendar = new LegacyCalendar(footer.metadata());
-    // Truncation needs no copy, because DuckDB does just that.
+    // DuckDB truncates an INT96 correctly, but a count of nanoseconds toward 1970.
     Predicate<SchemaElement> hasRawTime =
-        field -> !options.truncatesTimestamps && NanosecondTimestamps.isUsedBy(field);
+        field ->
+            field.getType() == Type.INT96
+                ? !options.truncatesTimestamps
+                : NanosecondTimestamps.isUsedBy(field);
     corrections =
         footer.listFields().stream()
             .map(field -> createCorrection(field, calendar, hasRawTime.test(field)))

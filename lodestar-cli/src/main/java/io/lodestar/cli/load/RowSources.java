@@ -102,13 +102,14 @@ final class RowSources {
   private static Spellings collectSpellings(
       FieldOpener opener, Schema schema, Predicate<Spellings> isSufficient) {
     var spellings = new Spellings();
-    FieldSource.Sink sink =
-        (column, value) -> {
-          if (value instanceof String text) {
-            TextConverter.collectEvidence(schema.getColumn(column), text, spellings);
-          }
-        };
     try (FieldSource fields = opener.openFields()) {
+      FieldSource.Sink sink =
+          (column, value) -> {
+            if (value instanceof String text) {
+              spellings.selectSection(fields.getSectionIndex());
+              TextConverter.collectEvidence(schema.getColumn(column), text, spellings);
+            }
+          };
       try {
         while (!isSufficient.test(spellings) && fields.readRow(sink)) {
           // The sink collects the evidence.

@@ -160,6 +160,53 @@ class ForeignFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"id\",\"kg\"\n\"milk\",\"1,5\"\nid,kg\ntea,1.234\n",
+        "id,kg\ntea,1.234\nid,kg\nmilk,\"1,5\"\n",
+        "id,kg\nmilk,1.5\nid,kg\ntea,\"1,234\"\n"
+      })
+  void infersNoDecimalSeparatorFromAnotherFile(String text) {
+    assertThatThrownBy(() -> readText("id STRING, kg DECIMAL(9,3)", text))
+        .hasMessageContaining("--decimal-separator");
+  }
+
+  @Test
+  void infersTheDecimalSeparatorWithinAJoinedFile() throws IOException {
+    String columns = "id STRING, kg DECIMAL(9,3)";
+    assertThat(readText(columns, "id;kg\na;2\nid;kg\nb;1.234\nc;1,5\n"))
+        .containsExactly("a|2.000", "b|1234.000", "c|1.500");
+    assertThat(readText(columns, "id,kg\na,1.234\nid,kg\nb,1.5\n"))
+        .containsExactly("a|1.234", "b|1.500");
+  }
+
+  @Test
+  void stopsAtATotalAboveAFooter() throws IOException {
+    String columns = "id STRING, stock INT";
+    String text = "id,stock\nmilk,1\nTotal,1\n\nPage 1,\n";
+    assertThatThrownBy(() -> readText(columns, text)).hasMessageContaining("above a footer");
+    assertThat(readText("id STRING", "id\nsum\ntea\n")).containsExactly("sum", "tea");
+    options.totalRow = InputOptions.TotalRow.SKIP;
+    assertThatThrownBy(() -> readText(columns, text)).hasMessageContaining("above a footer");
+    options.totalRow = InputOptions.TotalRow.IMPORT;
+    assertThat(readText(columns, text)).containsExactly("milk|1", "Total|1", "Page 1|null");
+  }
+
+  @Test
+  void truncatesParquetNanosecondsBefore1970Downward() throws Exception {
+    Path file = directory.resolve("nanoseconds.parquet");
+    try (var database = new EmbeddedDatabase()) {
+      database.execute("COPY (SELECT make_timestamp_ns(-1) AS id) TO '" + file + "'");
+    }
+    // DuckDB cannot write UTC nanoseconds, so this sets isAdjustedToUTC in the footer.
+    String bytes = Files.readString(file, ISO_8859_1);
+    assertThat(bytes).contains("\214\022\034\074");
+    Files.writeString(file, bytes.replace("\214\022\034\074", "\214\021\034\074"), ISO_8859_1);
+    options.truncatesTimestamps = true;
+    assertThat(readFile("id TIMESTAMP", file)).containsExactly("1969-12-31T23:59:59.999999Z");
+  }
+
   @Test
   void infersNoQuotedEmptyFromAnotherWriter() {
     String text = "\"id\",\"name\",\"brand\"\n\"b\",\"eggs\",\"\"\nid,name,brand\na,milk,\n";
