@@ -6,7 +6,7 @@ An independent tester (a model) of the core found it, also on build 4e0750cc. In
 
 **Cause.** The gateway called the controller once, and passed an unknown outcome on. The Java client repeats the call.
 
-**Fix.** The gateway repeats a commit or deletion up to five times within 30 s. Each attempt names the registry's version, so a late copy of an earlier one has no effect.
+**Fix.** The gateway repeats a commit or deletion up to five times within 30 s. All attempts name one version of the registry, so at most one applies. The first fix fetched a new version for each, and [undid later commits](bug-repeated-commit-undoes-later-commit.md).
 
 **Test.** `HttpReaderCommitIT` fails without the fix.
 

@@ -12,6 +12,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <!-- One test JVM, with its clusters, per 12 cores. -->
+    <forkCount>0.085C</forkCount>
   </properties>
 
   <dependencies>

@@ -32,6 +32,10 @@ class HttpRepetitionIT {
   private static final String INCREMENT =
       "{\"op\":\"update\",\"key\":{\"id\":1},\"add\":{\"total\":1}}";
 
+  private static final String PADDED_LOOKUP =
+      "POST /v1/tables/items/lookup HTTP/1.1\r\nContent-Length: 40000\r\n\r\n%-40000s"
+          .formatted("{\"id\":1}");
+
   @TempDir Path directory;
   private ProcessCluster cluster;
 
@@ -51,11 +55,7 @@ class HttpRepetitionIT {
       assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
       if (isPipelined) {
         // The gateway stops reading within the second body, until it has served the first request.
-        String body = "{\"id\":1}" + " ".repeat(40_000);
-        String lookup =
-            "POST /v1/tables/items/lookup HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
-                .formatted(body.length(), body);
-        socket.getOutputStream().write(lookup.repeat(2).getBytes(UTF_8));
+        socket.getOutputStream().write(PADDED_LOOKUP.repeat(2).getBytes(UTF_8));
       }
       sendRequest(socket, "write", "key", INCREMENT);
       String otherIncrement = INCREMENT.replace("\"id\":1", "\"id\":2");
@@ -95,10 +95,7 @@ class HttpRepetitionIT {
     startCluster(1, "1s");
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       var unused = postIncrement(http, "expiring");
-      cluster.pauseNode(1);
-      // The pause outlasts the key's retention of 3 s.
-      Thread.sleep(Duration.ofSeconds(4));
-      cluster.resumeNode(1);
+      pauseBeyondKeyRetention();
 
       List<String> responses = new ArrayList<>();
       for (int index = 0; index < 30; index++) {
@@ -110,6 +107,30 @@ class HttpRepetitionIT {
       assertThat(responses)
           .filteredOn(response -> response.contains("applied"))
           .hasSizeGreaterThan(20);
+    }
+  }
+
+  @Test
+  void newKeyAppliesAfterPauseOnConnectionThatCarriedChunks() throws Exception {
+    startCluster(1, "1s");
+    try (Socket socket = connectToNode(1)) {
+      // So many chunks pause the reading of the connection.
+      String lookup =
+          "POST /v1/tables/items/lookup HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n8\r\n{\"id\":1}\r\n"
+              + "1\r\n \r\n".repeat(200)
+              + "0\r\n\r\n";
+      socket.getOutputStream().write(lookup.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+      var unused = postWrite("write", "expiring", INCREMENT);
+      pauseBeyondKeyRetention();
+      // These requests give the gateway time to find the socket empty.
+      for (int index = 0; index < 30; index++) {
+        unused = postWrite("write", "other" + index, INCREMENT);
+      }
+
+      sendRequest(socket, "write", "new", INCREMENT);
+
+      assertThat(readResponse(socket)).contains("applied");
     }
   }
 
@@ -148,6 +169,12 @@ class HttpRepetitionIT {
                       .withReplicaCount(nodeCount))
               .lookupRow(Row.of("id", 1));
     }
+  }
+
+  private void pauseBeyondKeyRetention() throws InterruptedException {
+    cluster.pauseNode(1);
+    Thread.sleep(Duration.ofSeconds(4));
+    cluster.resumeNode(1);
   }
 
   private Lodestar connectClient() {

@@ -2,7 +2,6 @@ package io.lodestar.server.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.client.internal.ClientInternals.getContext;
-import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.routing.TableContext;
@@ -101,29 +100,34 @@ final class ReaderRoutes {
             new ReaderRpcs.Selection(TableReference.of(table.getInfo()), readerName));
   }
 
-  /** Repeats an edit whose outcome is unknown. Its version keeps a late copy from applying. */
+  /** Repeats an edit whose outcome is unknown. Its version keeps it from applying twice. */
   private <Q> void editReader(
       HttpCall call, RpcMethod<Q, ReaderRpcs.EditResult> method, LongFunction<Q> newRequest) {
-    HttpException unknown = null;
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
-    for (int attempt = 0;
-        attempt < MAX_ATTEMPT_COUNT && System.nanoTime() - deadlineNanos < 0;
-        attempt++) {
+    HttpException unknown = null;
+    Q request = null;
+    for (int attempt = 1; ; attempt++) {
       try {
-        long version = callController(call, ReaderRpcs.GET_VERSION, Empty.INSTANCE).version();
-        if (callController(call, method, newRequest.apply(version)).applied()) {
+        if (request == null) {
+          request =
+              newRequest.apply(
+                  callController(call, ReaderRpcs.GET_VERSION, Empty.INSTANCE).version());
+        }
+        if (callController(call, method, request).applied()) {
           return;
         }
-        // The conflict may be with an applied copy of this call.
-        unknown = new HttpException(504, "the reader was edited concurrently; repeat the request");
+        break;
       } catch (HttpException e) {
-        if (e.getStatus() != 504) {
+        if (e.getStatus() != 504
+            || attempt == MAX_ATTEMPT_COUNT
+            || System.nanoTime() - deadlineNanos >= 0) {
           throw unknown == null ? e : unknown;
         }
         unknown = e;
       }
     }
-    throw requireNonNull(unknown);
+    // An earlier attempt may have applied before the conflicting edit.
+    throw new HttpException(504, "the reader was edited concurrently; repeat the request");
   }
 
   private <Q, R> R callController(HttpCall call, RpcMethod<Q, R> method, Q request) {

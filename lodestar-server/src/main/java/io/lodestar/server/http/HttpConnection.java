@@ -211,10 +211,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
         } else if (remainingNanos <= 0) {
           throw new SocketTimeoutException("the client did not send its request within " + timeout);
         }
-        channel.config().setAutoRead(true);
+        if (!channel.config().isAutoRead()) {
+          channel.config().setAutoRead(true);
+          channel.eventLoop().execute(this::recordResumption);
+        }
         inputChanged.awaitNanos(remainingNanos);
       }
       return messages.remove();
+    } finally {
+      inputLock.unlock();
+    }
+  }
+
+  private void recordResumption() {
+    inputLock.lock();
+    try {
+      if (readingNanos == null && channel.config().isAutoRead()) {
+        readingNanos = System.nanoTime();
+      }
     } finally {
       inputLock.unlock();
     }

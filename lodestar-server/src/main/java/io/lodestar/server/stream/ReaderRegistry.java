@@ -107,7 +107,8 @@ public final class ReaderRegistry implements ControllerModule {
     return getContext()
         .propose(
             ReaderState.encodeCommit(request, table.bucketCount(), committer, nowMicros),
-            EditResult.class);
+            EditResult.class)
+        .thenApply(result -> new EditResult(result.applied() || readers.hasApplied(request)));
   }
 
   private CompletableFuture<ReaderList> listReaders(ReaderRpcs.Selection request, RpcContext call) {
@@ -147,7 +148,16 @@ public final class ReaderRegistry implements ControllerModule {
         "the owner's name has %s characters; expected 1..%s",
         ownerLength,
         Limits.MAX_NAME_LENGTH);
-    return getContext().propose(ReaderState.encodeOwnerChange(request), EditResult.class);
+    return getContext()
+        .propose(ReaderState.encodeOwnerChange(request), EditResult.class)
+        .thenApply(
+            result ->
+                new EditResult(
+                    result.applied()
+                        || readers
+                            .findReader(request.table().id(), request.name())
+                            .filter(reader -> reader.owner().equals(request.owner()))
+                            .isPresent()));
   }
 
   private CompletableFuture<EditResult> deleteReader(ReaderRpcs.Deletion request, RpcContext call) {

@@ -76,6 +76,21 @@ final class ReaderState {
         .map(reader -> describeReader(name, reader));
   }
 
+  /** Returns whether the offsets of {@code commit} were stored after its base version. */
+  boolean hasApplied(ReaderRpcs.Commit commit) {
+    Reader reader =
+        readersByTable.getOrDefault(commit.table().id(), new TreeMap<>()).get(commit.name());
+    return reader != null
+        && commit.offsets().keySet().stream()
+            .allMatch(
+                bucket ->
+                    reader.versions()[bucket] > commit.baseVersion()
+                        && commit.offsets().getOrDefault(bucket, NO_OFFSET)
+                            == reader.offsets()[bucket]
+                        && commit.epochs().getOrDefault(bucket, NO_EPOCH)
+                            == reader.epochs()[bucket]);
+  }
+
   /** Lists one page of a table's readers: those after {@code afterName}, unless that is null. */
   List<ReaderOffsets> listReaders(int tableId, @Nullable String afterName) {
     TreeMap<String, Reader> readers = readersByTable.getOrDefault(tableId, new TreeMap<>());

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +145,7 @@ public final class NamedReaderClient implements NamedReaders {
                 0));
   }
 
-  /** Repeats the edit after a conflict, which may be with an applied copy of the same call. */
+  /** Repeats the edit after a conflict, unless an unanswered attempt may have applied before it. */
   private <Q> CompletableFuture<Void> editReader(
       RpcMethod<Q, ReaderRpcs.EditResult> method, LongFunction<Q> newRequest, int conflictCount) {
     if (conflictCount == MAX_CONFLICT_COUNT) {
@@ -152,22 +153,26 @@ public final class NamedReaderClient implements NamedReaders {
           new OutcomeUnknownException(
               method.name() + " conflicted with " + conflictCount + " edits of the same offsets"));
     }
+    var hasUnansweredAttempt = new AtomicBoolean();
     return client
         .call(ReaderRpcs.GET_VERSION, Empty.INSTANCE)
         .thenCompose(
-            base -> client.callMutation(method, unused -> newRequest.apply(base.version())))
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    conflictCount == 0
-                        ? failure
-                        : new OutcomeUnknownException(
-                            method.name() + " failed after a conflict", failure.getCause())))
+            base ->
+                client.callMutation(
+                    method,
+                    unused -> newRequest.apply(base.version()),
+                    () -> hasUnansweredAttempt.set(true)))
         .thenCompose(
-            result ->
-                result.applied()
-                    ? CompletableFuture.completedFuture(null)
-                    : editReader(method, newRequest, conflictCount + 1));
+            result -> {
+              if (result.applied()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              if (hasUnansweredAttempt.get()) {
+                throw new OutcomeUnknownException(
+                    method.name() + " may have applied before another edit of the same reader");
+              }
+              return editReader(method, newRequest, conflictCount + 1);
+            });
   }
 
   private TablePosition toPosition(ReaderOffsets reader) {
