@@ -453,13 +453,14 @@ class SinkRecoveryIT {
     var settings = runJoinUntilStopReleases(createRows(0, 10, 1), MANUAL_CHECKPOINTS);
     orders.upsertRow(createRow(10, 1));
     var unused = runJoinUntilStopReleases(createRows(0, 11, 1), settings);
-    orders.deleteRow(Row.of("id", 10));
+    // Unlike the absence of this row, its new value is no intermediate state of the replay.
+    orders.upsertRow(createRow(10, 2));
     settings.putAll(CHECKPOINTS);
     settings.remove("execution.checkpointing.min-pause");
 
     flink.waitUntilRunning(startJoin("", settings));
 
-    cluster.waitForRows(sink, createRows(0, 10, 1));
+    cluster.waitForRows(sink, Sets.union(createRows(0, 10, 1), Set.of(createRow(10, 2))));
   }
 
   /** The paused branch delivers the order's first version, and its retraction, after the second. */
