@@ -80,6 +80,7 @@ public final class SqlCommand implements Callable<Integer> {
     // Otherwise DuckDB reads a table function on one thread. ORDER BY is still honored.
     database.execute("SET preserve_insertion_order = false");
     var inputCheck = new ParquetInputCheck(database);
+    var jsonInputs = new JsonInputs(database);
     var preparedQueries = new PreparedQueries();
     // A macro or a variable can supply the literal of another statement.
     boolean checksLiterals =
@@ -98,6 +99,7 @@ public final class SqlCommand implements Callable<Integer> {
         exactStatement = copyPipes(database, statement);
       }
       hasDefinedPipe |= exactStatement.definesPipe();
+      exactStatement = jsonInputs.prepareStatement(exactStatement);
       if (!hasDefinedPipe) {
         exactStatement = TextExports.rewriteStatement(database, exactStatement);
       }
@@ -112,8 +114,9 @@ public final class SqlCommand implements Callable<Integer> {
       } else {
         runQuery(database, catalog, inputCheck, sql, index == 0 && !statement.mayReadPipe());
       }
+      jsonInputs.finishStatement();
       if (statement.getToken(0).isAnyOf("EXPORT")) {
-        DatabaseExports.removeClusterRelations(statement);
+        DatabaseExports.correctScripts(statement);
       }
     }
   }

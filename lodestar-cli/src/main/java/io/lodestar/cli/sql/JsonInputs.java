@@ -1,0 +1,121 @@
+package io.lodestar.cli.sql;
+
+import io.lodestar.cli.sql.SqlText.Token;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/**
+ * Unescapes the bytes that {@link TextExports} writes to JSON. DuckDB's JSON reader, unlike its CSV
+ * reader and its cast, copies a string into a BLOB as it is.
+ */
+final class JsonInputs {
+  private static final String STAGING_TABLE = "temp.main._lodestar_json_rows";
+
+  private final EmbeddedDatabase database;
+  private boolean hasStagingTable;
+
+  JsonInputs(EmbeddedDatabase database) {
+    this.database = database;
+  }
+
+  /** Reads the file of a COPY into a staging table, which {@link #finishStatement} drops. */
+  SqlText prepareStatement(SqlText statement) throws SQLException {
+    int fromIndex = statement.findOuterToken("FROM");
+    return statement.getToken(0).isAnyOf("COPY") && fromIndex > 1
+        ? stageCopy(statement, fromIndex)
+        : rewriteScans(statement);
+  }
+
+  void finishStatement() throws SQLException {
+    if (hasStagingTable) {
+      hasStagingTable = false;
+      database.execute("DROP TABLE " + STAGING_TABLE);
+    }
+  }
+
+  private SqlText stageCopy(SqlText copy, int fromIndex) throws SQLException {
+    int tableEndIndex = copy.findOuterToken("(", "FROM");
+    String table = copy.getText(1, tableEndIndex);
+    String list = tableEndIndex < fromIndex ? copy.getText(tableEndIndex + 1, fromIndex - 1) : "*";
+    // Only JSON accepts the option.
+    if (!canPrepare(ParquetExports.formatProbe(copy, fromIndex + 1, "ARRAY true"))) {
+      return copy;
+    }
+    var names = new StringJoiner(", ");
+    var values = new StringJoiner(", ");
+    boolean hasBytes = false;
+    try (PreparedStatement prepared =
+        database.getConnection().prepareStatement("SELECT %s FROM %s".formatted(list, table))) {
+      ResultSetMetaData columns = prepared.getMetaData();
+      for (int number = 1; number <= columns.getColumnCount(); number++) {
+        String name = CsvScans.quoteName(columns.getColumnLabel(number));
+        // COPY skips generated columns.
+        if (canPrepare("INSERT INTO %s (%s) VALUES (NULL)".formatted(table, name))) {
+          boolean isBytes = columns.getColumnTypeName(number).equals("BLOB");
+          hasBytes |= isBytes;
+          names.add(name);
+          values.add(isBytes ? formatUnescaping(name) : name);
+        }
+      }
+    } catch (SQLException _) {
+      // The statement fails when it runs.
+      return copy;
+    }
+    if (!hasBytes) {
+      return copy;
+    }
+    database.execute(
+        "CREATE TEMP TABLE %s AS SELECT %s FROM %s LIMIT 0".formatted(STAGING_TABLE, names, table));
+    hasStagingTable = true;
+    database.execute("COPY " + STAGING_TABLE + " " + copy.getText(fromIndex, copy.tokens().size()));
+    return SqlText.splitScript(
+            "INSERT INTO %s (%s) SELECT %s FROM %s".formatted(table, names, values, STAGING_TABLE))
+        .getFirst();
+  }
+
+  /** Wraps each scan that declares a BLOB column, as in {@code columns = {code: 'BLOB'}}. */
+  private static SqlText rewriteScans(SqlText statement) {
+    Map<Integer, String> replacements = new HashMap<>();
+    for (int index = 0; index < statement.tokens().size(); index++) {
+      Token function = statement.getToken(index);
+      if (!statement.getToken(index + 1).isAnyOf("(")
+          || statement.getToken(index - 1).isAnyOf(".")
+          || !function.isAnyOf("read_json", "read_json_auto", "read_ndjson", "read_ndjson_auto")) {
+        continue;
+      }
+      int closingIndex = statement.findClosingToken(index + 1);
+      var values = new StringJoiner(", ");
+      for (int typeIndex = index + 2; typeIndex < closingIndex; typeIndex++) {
+        if (statement.getToken(typeIndex).getContent().matches("(?i)BLOB|BYTEA|(VAR)?BINARY")
+            && statement.getToken(typeIndex - 1).isAnyOf(":")
+            && statement.getToken(typeIndex + 1).isAnyOf(",", "}")) {
+          String name = CsvScans.quoteName(statement.getToken(typeIndex - 2).getContent());
+          values.add(formatUnescaping(name) + " AS " + name);
+        }
+      }
+      if (values.length() > 0 && !statement.getToken(closingIndex + 1).isAnyOf("WITH")) {
+        replacements.put(
+            index, "(SELECT * REPLACE (%s) FROM %s".formatted(values, function.text()));
+        replacements.put(closingIndex, "))");
+      }
+    }
+    return statement.withTokens(0, replacements);
+  }
+
+  /** Text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. */
+  private static String formatUnescaping(String column) {
+    return "coalesce(TRY_CAST(decode(%1$s) AS BLOB), %1$s)".formatted(column);
+  }
+
+  private boolean canPrepare(String sql) {
+    try (PreparedStatement _ = database.getConnection().prepareStatement(sql)) {
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+}
