@@ -26,8 +26,13 @@ final class LiteralCasts {
    *
    * @param tokenIndex {@link #NO_TOKEN} if the literal comes from a macro, a variable or a column
    * @param type {@link #TEXT_TYPE} if there is no implicit cast
+   * @param isCompared whether the plan has the literal as an operand of a comparison
    */
-  record LiteralUse(int tokenIndex, String content, String type) {}
+  record LiteralUse(int tokenIndex, String content, String type, boolean isCompared) {
+    LiteralUse(int tokenIndex, String content, String type) {
+      this(tokenIndex, content, type, /* isCompared= */ false);
+    }
+  }
 
   private final SqlText statement;
   private final boolean hasAssignments;
@@ -56,7 +61,7 @@ final class LiteralCasts {
 
   static List<LiteralUse> findUses(SqlText statement, JsonNode plans) {
     var casts = new LiteralCasts(statement);
-    casts.collectUses(plans, "");
+    casts.collectUses(plans, "", /* isCompared= */ false);
     casts.typesByColumn.forEach(
         (column, type) ->
             casts
@@ -72,13 +77,71 @@ final class LiteralCasts {
     boolean isSubquery =
         cast.at("/child/alias").asText().equals("SUBQUERY")
             && statement.getToken(findTokenIndex(cast)).isAnyOf("(");
-    if (isSubquery || !cast.path("query_location").canConvertToLong() || isImplicitCast(cast)) {
+    // The parser turns date(x) into a cast without a location too.
+    boolean isImplicit =
+        cast.path("query_location").canConvertToLong()
+            ? isSubquery || isImplicitCast(cast)
+            : !cast.at("/return_type/id").asText().equals("DATE")
+                || mayBeJoinColumn(cast.at("/child/alias").asText());
+    if (isImplicit) {
       String type = formatType(cast.path("return_type"));
       contents.forEach(content -> uses.add(new LiteralUse(NO_TOKEN, content, type)));
     }
   }
 
-  private void collectUses(JsonNode node, String fieldName) {
+  private boolean mayBeJoinColumn(String column) {
+    return statement.tokens().stream()
+        .anyMatch(
+            token ->
+                token.isAnyOf("NATURAL")
+                    || (token.getContent().equalsIgnoreCase(column)
+                        && statement.getToken(token.parentIndex() - 1).isAnyOf("USING")));
+  }
+
+  /** The plan compares a tuple's literal as text, but the optimizer may cast and round it. */
+  private void collectTupleUses(JsonNode first, JsonNode second) {
+    JsonNode left = removeTupleCast(first);
+    JsonNode right = removeTupleCast(second);
+    if (!isTuple(left) || !isTuple(right)) {
+      return;
+    }
+    for (int index = 0; index < left.path("children").size(); index++) {
+      JsonNode leftElement = left.path("children").path(index);
+      JsonNode rightElement = right.path("children").path(index);
+      collectFloatingPointUse(leftElement, rightElement);
+      collectFloatingPointUse(rightElement, leftElement);
+      collectTupleUses(leftElement, rightElement);
+    }
+  }
+
+  private void collectFloatingPointUse(JsonNode operand, JsonNode otherOperand) {
+    String type = formatType(otherOperand.path("return_type"));
+    if (isTextConstant(operand) && type.matches("FLOAT|DOUBLE")) {
+      addConstantUse(operand, type, /* isCompared= */ true);
+    }
+  }
+
+  private static JsonNode removeTupleCast(JsonNode node) {
+    return isTuple(node.path("child"))
+            && node.path("query_location").equals(node.at("/child/query_location"))
+        ? node.path("child")
+        : node;
+  }
+
+  private static boolean isTuple(JsonNode node) {
+    return node.path("name").asText().equals("row");
+  }
+
+  private void addConstantUse(JsonNode constant, String type, boolean isCompared) {
+    String content = constant.at("/value/value").asText();
+    int index = findTokenIndex(constant);
+    SqlText.Token token = statement.getToken(index);
+    boolean isInStatement = token.isString() && token.getContent().equals(content);
+    uses.add(new LiteralUse(isInStatement ? index : NO_TOKEN, content, type, isCompared));
+    contentsByColumn.put(constant.path("alias").asText(), content);
+  }
+
+  private void collectUses(JsonNode node, String fieldName, boolean isCompared) {
     JsonNode operand = node;
     String type = TEXT_TYPE;
     // An assignment rounds to its column's type, whether or not the value has quotes.
@@ -90,18 +153,21 @@ final class LiteralCasts {
     }
     String column = operand.path("alias").asText();
     if (isTextConstant(operand)) {
-      String content = operand.at("/value/value").asText();
-      int index = findTokenIndex(operand);
-      SqlText.Token token = statement.getToken(index);
-      boolean isInStatement = token.isString() && token.getContent().equals(content);
-      uses.add(new LiteralUse(isInStatement ? index : NO_TOKEN, content, type));
-      contentsByColumn.put(column, content);
+      addConstantUse(operand, type, isCompared);
     } else if (isTextColumn(operand) && !column.isEmpty()) {
       typesByColumn.put(column, type);
     } else if (node.isArray()) {
-      node.forEach(element -> collectUses(element, fieldName));
+      node.forEach(element -> collectUses(element, fieldName, isCompared));
     } else {
-      node.properties().forEach(field -> collectUses(field.getValue(), field.getKey()));
+      // A join's condition has its operator in the field "comparison".
+      boolean isComparison =
+          node.path("type").asText().startsWith("COMPARE_") || node.has("comparison");
+      if (isComparison) {
+        collectTupleUses(node.path("left"), node.path("right"));
+        node.path("children").forEach(element -> collectTupleUses(node.at("/children/0"), element));
+      }
+      node.properties()
+          .forEach(field -> collectUses(field.getValue(), field.getKey(), isComparison));
     }
   }
 

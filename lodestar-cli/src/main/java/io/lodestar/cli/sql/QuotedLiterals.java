@@ -123,7 +123,8 @@ final class QuotedLiterals {
   private static Map<Integer, String> formatUses(SqlText statement, List<LiteralUse> uses) {
     Map<Integer, String> texts = new HashMap<>();
     for (LiteralUse use : uses) {
-      if (use.type().matches("FLOAT|DOUBLE") && mayBeCompared(statement, use.tokenIndex())) {
+      if (use.type().matches("FLOAT|DOUBLE")
+          && (use.isCompared() || mayBeCompared(statement, use.tokenIndex()))) {
         checkFloatingPoint(use.content().strip().replace("_", ""), use.type());
       }
       String exactText =

@@ -38,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlAndImportIT {
   private static final String WIDE_FILE = "'src/test/resources/import/wide-decimals.parquet'";
+  private static final String BYTE_ROWS =
+      "FROM (VALUES (1, 'SKU12345'::BLOB), (2, 'S41'), (3, '\\xFF'), (4, ''), (5, NULL)) v(id, code)";
   private static final String ONE_ROW =
       " FROM (SELECT 2 stock, 1.25::DECIMAL(9,2) price, '1.50' note, DATE '2027-01-01' due, TIMESTAMPTZ '2027-01-01' seen) ";
 
@@ -372,6 +374,62 @@ class SqlAndImportIT {
     assertThat(runQuery(ONE_ROW + ending).getLines()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ", (SELECT '2027-01-01 12:00' AS start) WHERE due = date(start)",
+        "JOIN (VALUES (2, '2027-01-01 12:00')) p(stock, start) USING (stock) WHERE date(seen) = date(p.start)",
+        "WHERE due = date((SELECT '2027-01-01 12:00'))"
+      })
+  void acceptsTheDateOfAnIndirectLiteral(String ending) {
+    assertThat(runQuery(ONE_ROW + ending).getLines()).hasSize(1);
+  }
+
+  @Test
+  void refusesToRoundAJoinColumnToADate() {
+    String query = ONE_ROW + "JOIN (VALUES ('2027-01-01 12:00')) p(due) USING (due)";
+    assertThat(runCommand("sql", query).expectExitCode(2).err()).contains("would be rounded");
+  }
+
+  @Test
+  void comparesTheLiteralsOfATupleExactly() {
+    assertThat(runQuery(ONE_ROW + "WHERE (stock, note) = ('1.5', '1.50')").out()).isEmpty();
+    assertThat(
+            runQuery(ONE_ROW + "WHERE (stock, note, price::FLOAT) = ('2', '1.50', '1.25')")
+                .getLines())
+        .hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-compares-tuples-inexactly", symptom = "Expected size: 1 but was: 0")
+  void comparesAQuotedTimeInATupleByValue() {
+    assertThat(
+            runQuery(
+                    ONE_ROW
+                        + "WHERE (stock, seen) IN ((2, '2027-01-01 00:00'), (3, '2027-01-01 00:00'))")
+                .getLines())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure(bug = "sql-compares-tuples-inexactly", symptom = "Expecting empty but was")
+  @ValueSource(strings = {"(stock, price) = (2, '1.251')", "(stock, note) = (1.5, '1.50')"})
+  void roundsNoConstantOfATuple(String condition) {
+    assertThat(runQuery(ONE_ROW + "WHERE " + condition).out()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-refuses-filtered-literal", symptom = "'1.5' would be rounded")
+  void acceptsALiteralThatAFilterExcludes() {
+    String query =
+        "WITH p(k, x) AS (VALUES ('stock', '2'), ('price', '1.5'))"
+            + ONE_ROW
+            + "WHERE stock = (SELECT x FROM p WHERE k = 'stock')";
+    CliRun run = runCommand("sql", query);
+    assertThat(run.err()).isEmpty();
+    assertThat(run.getLines()).hasSize(1);
+  }
+
   @Test
   void readsNoLiteralAsAFileInATransaction() throws IOException {
     Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
@@ -423,8 +481,7 @@ class SqlAndImportIT {
   @ParameterizedTest
   @ValueSource(strings = {"csv", "json"})
   void importsExportedBytes(String format) {
-    String rows =
-        "FROM (VALUES (1, 'SKU12345'::BLOB), (2, 'S41'), (3, '\\xFF'), (4, ''), (5, NULL)) v(id, code)";
+    String rows = BYTE_ROWS;
     String file = directory.resolve("codes." + format).toString();
     String name = "codes_" + format;
     createTable(name, "id INT, code BYTES", "id");
@@ -441,7 +498,15 @@ class SqlAndImportIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"f = '0.100000001'", "'0.100000001' > f", "d IN ('1', '9007199254740993')"})
+      strings = {
+        "f = '0.100000001'",
+        "'0.100000001' > f",
+        "d IN ('1', '9007199254740993')",
+        "(n, f) = (1, '0.100000001')",
+        "(n, f) IN ((1, '0.1'), (2, '0.100000001'))",
+        "('0.100000001') = f",
+        "nullif(f, '0.100000001') IS NULL"
+      })
   void refusesToRoundALiteralToFloatingPoint(String condition) {
     String source = "FROM (SELECT 0.1::FLOAT f, 9007199254740992::DOUBLE d, 123456789 n) WHERE ";
     assertThat(runCommand("sql", source + condition).expectExitCode(2).err())
@@ -452,6 +517,45 @@ class SqlAndImportIT {
                         + "f = '0.1' AND d = '9007199254740992' AND n = '123456789' AND 0 < sqrt('2.00000000000000000001')")
                 .getLines())
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE saved (id INT, code BLOB); COPY saved FROM '%s'; FROM saved",
+        "BEGIN; CREATE TABLE saved (id INT, code BLOB, twice AS (2 * id)); COPY saved FROM '%1$s'; DELETE FROM saved; COPY saved (code, id) FROM '%1$s' (FORMAT json); SELECT id, code FROM saved",
+        "FROM read_json('%s', columns = {id: 'INT', 'code': 'BLOB'}) AS saved"
+      })
+  void readsBytesThatItExportedToJson(String script) {
+    Path file = directory.resolve("saved.json");
+    runQuery("COPY (%s) TO '%s'".formatted(BYTE_ROWS, file));
+    assertThat(runQuery(script.formatted(file) + " ORDER BY id").out())
+        .isEqualTo(runQuery(BYTE_ROWS + " ORDER BY id").out());
+  }
+
+  @Test
+  void importsEmptyValuesOfAnExportedDatabase(@TempDir Path output) {
+    runQuery("CREATE TABLE saved AS %s; EXPORT DATABASE '%s'".formatted(BYTE_ROWS, output));
+    assertThat(runQuery("IMPORT DATABASE '%s'; FROM saved ORDER BY id".formatted(output)).out())
+        .isEqualTo(runQuery(BYTE_ROWS + " ORDER BY id").out());
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure(
+      bug = "sql-text-round-trip-changes-values",
+      symptom = "changed rows: .4.|changed rows: .3.")
+  @ValueSource(
+      strings = {
+        "COPY saved TO '%1$s/saved.csv'; DELETE FROM saved; COPY saved FROM '%1$s/saved.csv'",
+        "EXPORT DATABASE '%1$s' (FORMAT json); DROP TABLE saved; IMPORT DATABASE '%1$s'"
+      })
+  void keepsBytesThroughTextFiles(String script, @TempDir Path output) {
+    List<String> ids =
+        runQuery(
+                "CREATE TABLE saved AS %1$s; %2$s; FROM saved EXCEPT %1$s"
+                    .formatted(BYTE_ROWS, script.formatted(output)))
+            .getField("id");
+    assertThat(ids).withFailMessage("changed rows: %s", ids).isEmpty();
   }
 
   @Test
