@@ -45,7 +45,11 @@ final class HistoryLeader {
     dropRetention = new DropRetention(context, purger);
     restorer =
         new TableRestorer(
-            context, dispatcher, new TieringAwaiter(context, this::getPublisher), dropRetention);
+            context,
+            dispatcher,
+            new TieringAwaiter(context, this::getPublisher),
+            dropRetention,
+            this::getPublisher);
     pins = new RestorePins(context, purger, restorer, this::getStatus);
     timer = context.getLoop().schedule(0, this::tick);
   }

@@ -7,6 +7,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,8 +23,10 @@ final class RestorePointChecker {
   private final LeaderContext context;
   private final Map<UUID, Long> minSequences = new HashMap<>();
   private final Map<UUID, RetainedTable> retainedTables;
+  private final Map<UUID, Marker> liveMarkers;
 
-  RestorePointChecker(LeaderContext context) {
+  RestorePointChecker(LeaderContext context, Map<UUID, Marker> liveMarkers) {
+    this.liveMarkers = liveMarkers;
     this.context = context;
     retainedTables = Map.copyOf(context.getState().getRetainedTables());
     // The published commit may not have its marker yet.
@@ -42,7 +45,11 @@ final class RestorePointChecker {
   CompletableFuture<MaintenanceTask.Result> checkCurrent(MaintenanceTask.Result result) {
     RestorePoint point = requireNonNull(result.restorePoint());
     RetainedTable retained = retainedTables.get(point.table().uuid());
-    long minChangeCount = retained == null ? 0 : retained.changeCount();
+    Marker live = liveMarkers.get(point.table().uuid());
+    long minChangeCount =
+        live != null && ObjectNames.parseStamp(point.head()) < live.sequence()
+            ? live.countChanges()
+            : retained == null ? 0 : retained.changeCount();
     long minSequence = minSequences.getOrDefault(point.table().uuid(), 0L);
     if (ObjectNames.parseStamp(point.head()) < minSequence) {
       throw newRefusal(point, "commit " + minSequence);

@@ -126,6 +126,14 @@ final class TablePublisher {
     return marked == null ? null : marked.head();
   }
 
+  /**
+   * Returns the newest marker that may have been written, during a commit its parent's. Before the
+   * recovery, that is the published one.
+   */
+  Marker getLastMarker() {
+    return marked == null ? state.getPublished() : marked.createMarker();
+  }
+
   /** Commits {@code update} with one of the next polls. It fails only if it cannot apply. */
   CompletableFuture<Empty> submitUpdate(HistoryUpdate update) {
     var result = new CompletableFuture<Empty>();

@@ -14,9 +14,13 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.commit.CommitVerifier;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.Marker;
+import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Futures;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,7 +30,10 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Restores tables, on the controller's leader. It records the request, finds the restore point and
@@ -34,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * client polls with one request id.
  */
 final class TableRestorer {
+  private static final Logger LOG = LoggerFactory.getLogger(TableRestorer.class);
   private static final int MAX_RESTORE_COUNT = 64;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -41,6 +49,7 @@ final class TableRestorer {
   private final TaskDispatcher dispatcher;
   private final TieringAwaiter tiering;
   private final DropRetention drops;
+  private final IntFunction<TablePublisher> publishers;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
   private final Map<UUID, RestoreRunner> runnersByRequestId = new HashMap<>();
 
@@ -53,7 +62,9 @@ final class TableRestorer {
       LeaderContext context,
       TaskDispatcher dispatcher,
       TieringAwaiter tiering,
-      DropRetention drops) {
+      DropRetention drops,
+      IntFunction<TablePublisher> publishers) {
+    this.publishers = publishers;
     this.drops = drops;
     this.tiering = tiering;
     this.context = context;
@@ -327,20 +338,35 @@ final class TableRestorer {
     var task =
         new FindRestorePointTask(
             source, request.maxTimestampMicros(), request.endOffsets(), context.getTimeMicros());
-    return repairFinalMarkers(source)
+    Map<UUID, Marker> liveMarkers = findLiveMarkers(source);
+    return repairFinalMarkers(source, liveMarkers)
         .thenCompose(_ -> dispatcher.submitTask(task))
-        .thenCompose(new RestorePointChecker(context)::checkCurrent)
+        .thenCompose(new RestorePointChecker(context, liveMarkers)::checkCurrent)
         .thenApply(result -> requireNonNull(result.restorePoint()));
   }
 
-  private CompletableFuture<Empty> repairFinalMarkers(String source) {
+  /** Returns the last markers of the tables with replicas that {@code source} can refer to. */
+  private Map<UUID, Marker> findLiveMarkers(String source) {
+    UUID sourceUuid = FindRestorePointTask.parseUuid(source);
+    Map<UUID, Marker> markers = new TreeMap<>();
+    for (TableMetadata table : context.getController().getMetadata().tables().values()) {
+      TableInfo info = table.info();
+      if (info.uuid().equals(sourceUuid) || info.name().equals(source)) {
+        markers.put(info.uuid(), publishers.apply(info.id()).getLastMarker());
+      }
+    }
+    return markers;
+  }
+
+  private CompletableFuture<Empty> repairFinalMarkers(
+      String source, Map<UUID, Marker> liveMarkers) {
     UUID sourceUuid = FindRestorePointTask.parseUuid(source);
     Map<UUID, RetainedTable> tables = new TreeMap<>(context.getState().getRetainedTables());
     tables
         .entrySet()
         .removeIf(
             table -> !table.getKey().equals(sourceUuid) && !table.getValue().name().equals(source));
-    if (tables.isEmpty()) {
+    if (tables.isEmpty() && liveMarkers.isEmpty()) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
     HistoryStore histories = context.getService().getReader().getStore();
@@ -349,9 +375,27 @@ final class TableRestorer {
             () -> {
               tables.forEach(
                   (uuid, table) -> FinalMarkerRepairer.repairMarker(histories, uuid, table));
+              liveMarkers.forEach((uuid, marker) -> writeMissingMarker(histories, uuid, marker));
               return Empty.INSTANCE;
             })
         .whenComplete((_, _) -> context.checkLeading());
+  }
+
+  /**
+   * Leaves a damaged marker to the {@link MetadataRepairer}, which also commits a successor. After
+   * a failure, the {@link RestorePointChecker} refuses a point that lacks changes. Blocks.
+   */
+  private static void writeMissingMarker(HistoryStore histories, UUID tableUuid, Marker marker) {
+    TableStore store = histories.getTable(tableUuid).withPrivateCache(0);
+    try {
+      if (store.findLatestSequence() < marker.sequence() && !histories.isUnregistered(tableUuid)) {
+        CommitVerifier.verifyParent(
+            store, new Commit(marker.head(), store.readHead(marker.head())));
+      }
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "Cannot write marker {} of table {}: {}", marker.sequence(), tableUuid, e.toString());
+    }
   }
 
   private CompletableFuture<UUID> recordRestore(RestoreTable request, RestorePoint point) {

@@ -1,12 +1,21 @@
 package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.client.RestoreOptions;
+import io.lodestar.client.Row;
+import io.lodestar.client.Write;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The store loses or damages the newest marker of an idle table, which a backup needs. */
@@ -23,6 +32,53 @@ class LostMarkerScenarioTest extends RestoreScenario {
 
     assertThat(store.findLatestSequence()).isGreaterThanOrEqualTo(sequence);
     verifyCopy(source.getInfo());
+  }
+
+  @Test
+  void tieredOnlyRestoreHasCommitOfLostMarker() {
+    TableStore store = openSourceStore();
+    long sequence = tierOneChange(store);
+    store.delete(List.of(ObjectNames.getMarkerName(sequence)));
+
+    TableInfo copy = await(restoreTieredOnly());
+
+    assertThat(Arrays.stream(newChecker(copy).getHead().tiered().offsets()).sum()).isEqualTo(81);
+  }
+
+  @Test
+  void tieredOnlyRestoreFailsIfLostMarkerCannotBeWritten() {
+    TableStore store = openSourceStore();
+    long sequence = tierOneChange(store);
+    store.delete(List.of(ObjectNames.getMarkerName(sequence)));
+    cluster
+        .getBlobs()
+        .setFaultInjector(
+            (operation, location) ->
+                operation == MemoryFileIO.Operation.WRITE
+                    && location.contains(source.getInfo().uuid() + "/commits/"));
+
+    CompletableFuture<TableInfo> restore = restoreTieredOnly();
+
+    cluster.pollUntil("the restore ends", restore::isDone);
+    assertThatThrownBy(restore::join).hasMessageContaining("lacks the newest markers");
+  }
+
+  private CompletableFuture<TableInfo> restoreTieredOnly() {
+    return admin.restoreTableAsync(
+        "copy",
+        "source",
+        new RestoreOptions(null, 0, /* tieredOnly= */ true, /* skipsOldHistory= */ false));
+  }
+
+  /** Returns the sequence of the commit that has the change. */
+  private long tierOneChange(TableStore store) {
+    await(source.writeAsync(Write.upsert(Row.of("id", 0).withValue("amount", -1))));
+    simulation.runUntil(
+        "the change is tiered",
+        SimulatedCluster.TIMEOUT,
+        () -> store.readMarker(store.findLatestSequence()).countChanges() == 81);
+    simulation.runFor(Duration.ofMillis(100));
+    return store.findLatestSequence();
   }
 
   /** A backup never replaces its copy of the damaged marker. */
