@@ -106,6 +106,22 @@ public record Head(
     return sequence > 0 && basesTable.metadataFile() == null;
   }
 
+  public Head withSequence(long newSequence) {
+    return new Head(
+        newSequence,
+        table,
+        earliestOffsets,
+        tiered,
+        segments,
+        basePages,
+        baseSummaries,
+        changelogTable,
+        snapshotTable,
+        basesTable,
+        epochs,
+        compactions);
+  }
+
   public Head withIcebergTables(
       IcebergState newChangelogTable, IcebergState newSnapshotTable, IcebergState newBasesTable) {
     return new Head(

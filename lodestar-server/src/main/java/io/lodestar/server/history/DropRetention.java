@@ -14,6 +14,7 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.security.Caller;
 import io.lodestar.history.maintenance.FindRestorePointTask;
+import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerContext;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -38,6 +40,8 @@ final class DropRetention {
   private final TablePurger purger;
   private final long retentionMicros;
   private final Set<UUID> changingTables = new HashSet<>();
+  private int tickCount;
+  private boolean isRepairingMarkers;
 
   DropRetention(LeaderContext context, TablePurger purger) {
     this.context = context;
@@ -50,6 +54,7 @@ final class DropRetention {
 
   /** A table does not expire while it {@code isRestoreSource}. */
   void poll(Predicate<UUID> isRestoreSource) {
+    pollMarkers();
     new TreeMap<>(context.getState().getPurges().getRequests())
         .forEach((uuid, name) -> runOnce(uuid, () -> completePurge(uuid, name)));
     long ageMicros = controller.getAgeMicros();
@@ -67,6 +72,25 @@ final class DropRetention {
                 runOnce(uuid, () -> runPurge(uuid, table.name()));
               }
             });
+  }
+
+  /** Nothing else need read a dropped table's newest marker before a backup does. */
+  private void pollMarkers() {
+    tickCount = (tickCount + 1) % MetadataRepairer.MARKER_CHECK_TICK_COUNT;
+    if (tickCount != 0 || isRepairingMarkers || context.getState().getRetainedTables().isEmpty()) {
+      return;
+    }
+    Map<UUID, RetainedTable> tables = new TreeMap<>(context.getState().getRetainedTables());
+    HistoryStore histories = context.getService().getReader().getStore();
+    isRepairingMarkers = true;
+    context
+        .runBlocking(
+            () -> {
+              tables.forEach(
+                  (uuid, table) -> FinalMarkerRepairer.repairMarker(histories, uuid, table));
+              return Empty.INSTANCE;
+            })
+        .whenComplete((_, _) -> isRepairingMarkers = false);
   }
 
   CompletableFuture<AdminRpcs.DroppedTableList> listTables(Caller caller) {

@@ -47,7 +47,7 @@ final class MetadataRepairer {
   private static final int DELAY_FACTOR = 10;
 
   /** A minute with the default tiering interval. */
-  private static final int MARKER_CHECK_TICK_COUNT = 12;
+  static final int MARKER_CHECK_TICK_COUNT = 12;
 
   private final LeaderContext context;
   private final TablePublisher publisher;

@@ -3,8 +3,11 @@ package io.lodestar.testkit.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.TableStore;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,40 @@ class DamagedDropScenarioTest extends RestoreScenario {
 
     assertThat(await(admin.listRestorableTablesAsync())).hasSize(1);
     assertThat(newChecker(source.getInfo()).listChanges(endOffsets)).isEqualTo(expectedChanges);
+  }
+
+  @Test
+  void lostMarkerIsWrittenAgainWithoutAnyRead() {
+    dropAndDamageSource("/commits/", /* deletes= */ true);
+
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(openSourceStore().findLatestSequence()).isPositive();
+    verifyCopy(source.getInfo());
+  }
+
+  /** A backup never replaces its copy of a damaged marker. */
+  @Test
+  void eachDamagedMarkerGetsSuccessor() {
+    await(admin.dropTableAsync("source"));
+    simulation.runFor(Duration.ofSeconds(5));
+    TableStore store = openSourceStore();
+    long finalSequence = store.findLatestSequence();
+
+    for (long sequence = finalSequence; sequence < finalSequence + 2; sequence++) {
+      store
+          .getBlobStore()
+          .write(store.getBlobName(ObjectNames.getMarkerName(sequence)), new byte[0]);
+      await(admin.listRestorableTablesAsync());
+      assertThat(store.findLatestSequence()).isEqualTo(sequence + 1);
+    }
+    store.delete(List.of(ObjectNames.getMarkerName(finalSequence + 2)));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(store.findLatestSequence()).isEqualTo(finalSequence + 2);
+    TableInfo copy = await(admin.restoreTableAsync("copy", "source", null, 0));
+    completeRestores();
+    verifyCopy(copy);
   }
 
   private void dropAndDamageSource(String namePart, boolean deletes) {
