@@ -14,6 +14,7 @@ import io.lodestar.history.metadata.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -114,13 +115,19 @@ final class BaseEditor {
     writePages(edits, false);
   }
 
-  /** Writes every page again, with new manifests. It must precede the other edits. */
-  void rewritePages() {
+  /**
+   * Writes every page again, with new manifests, except {@code lostPageNames}, which {@link
+   * #repairPages} writes. It must precede the other edits.
+   */
+  void rewritePages(Set<String> lostPageNames) {
     SortedMap<Integer, List<Base>> edits = new TreeMap<>();
-    for (int number : pages.keySet()) {
-      int bucket = number * BasePage.BUCKET_COUNT;
-      edits.put(bucket, readBases(bucket));
-    }
+    pages.forEach(
+        (number, page) -> {
+          if (!lostPageNames.contains(page.name())) {
+            int bucket = number * BasePage.BUCKET_COUNT;
+            edits.put(bucket, readBases(bucket));
+          }
+        });
     writePages(edits, true);
   }
 

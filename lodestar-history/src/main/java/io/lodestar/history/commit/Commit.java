@@ -10,6 +10,7 @@ import io.lodestar.history.metadata.IcebergState;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
+import java.util.Set;
 import org.apache.iceberg.DataOperations;
 
 /**
@@ -56,7 +57,10 @@ public record Commit(String headName, Head head) {
       segments.rewriteManifests(_ -> true);
     }
     if (relocates || parent.needsIcebergUpgrade()) {
-      bases.rewritePages();
+      bases.rewritePages(
+          update instanceof HistoryUpdate.RepairMetadata repair
+              ? repair.basesByPage().keySet()
+              : Set.of());
     }
     EpochHistory epochs = parent.epochs();
     String operation =

@@ -1,0 +1,10 @@
+# A base page that was lost before the upgrade was never repaired, and stopped tiering
+
+Status: fixed.
+
+- **Found by** an independent tester (a model) of the fixes to history.
+- **Symptom:** Every commit of a table of release 0.2.0 failed, including the repair's. Scans and audits failed, although all data files and manifests were intact.
+- **Cause:** The first commit after the upgrade writes every page again, for its new manifests. It did so before it applied its update, and so read the page that the repair replaces.
+- **Fix:** That step skips the pages that the repair writes.
+- **Test:** `UpgradeRepairTest.firstCommitAfterUpgradeRepairsLostPage` fails without the fix. The reproduction passes.
+- **Cost:** None.
