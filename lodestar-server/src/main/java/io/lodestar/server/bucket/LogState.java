@@ -248,6 +248,8 @@ final class LogState {
           sessions.recordLoss(epoch.number(), position, keepsLog, nowNanos);
         } else if (entryVersion >= 5) {
           epoch = epoch.withCommonEndOffset(position.endOffset());
+          // This entry hides from the next leader how long the bucket has not served.
+          sessions.restartKeyAges(nowNanos);
         }
         unreliableTimes = unreliableTimes.addAll(UnreliableTimes.read(record));
       }

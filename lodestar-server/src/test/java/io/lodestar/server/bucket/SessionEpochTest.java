@@ -39,6 +39,20 @@ class SessionEpochTest {
   }
 
   @Test
+  void epochOnCompleteLogRestartsTheAgesOfKeys() {
+    commitKey(1);
+    expireKeys();
+    nowNanos = TimeUnit.SECONDS.toNanos(700);
+    var entry = new EntryBuilder(state.getPosition());
+    entry.addEpoch(new Epoch(1, 0), true, false, UnreliableTimes.NONE);
+    apply(entry.seal(NOW_MICROS));
+
+    expireKeys();
+
+    assertThat(listKeysWithResult()).containsExactly(1L);
+  }
+
+  @Test
   void replacedLogKeepsOnlyResultsThatItShowsToBeCommitted() {
     commitKey(1);
     commitKey(2);
