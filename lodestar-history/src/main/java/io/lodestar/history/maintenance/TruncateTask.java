@@ -11,7 +11,7 @@ import java.util.UUID;
 
 /**
  * Writes, for the table {@code targetUuid}, the {@code ranges} that a restore keeps of a file that
- * extends beyond the restore point.
+ * extends beyond the restore point, or into skipped history.
  */
 public record TruncateTask(
     UUID sourceUuid, String sourceHead, UUID targetUuid, List<OffsetRange> ranges)

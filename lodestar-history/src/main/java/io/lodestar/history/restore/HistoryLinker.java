@@ -30,8 +30,9 @@ import java.util.stream.IntStream;
 
 /**
  * Replays the metadata of a history as the first commits of a new table, which then borrows the
- * source's files. Only a file that extends beyond the restore point is rewritten. A step depends
- * only on its sequence, so any controller leader can continue. Methods block.
+ * source's files. Only a file that extends beyond the restore point, or into skipped history, is
+ * rewritten. A step depends only on its sequence, so any controller leader can continue. Methods
+ * block.
  */
 public final class HistoryLinker {
   private static final int PAGES_PER_STEP = 32;
@@ -94,7 +95,7 @@ public final class HistoryLinker {
       return RestoreStep.of(new HistoryUpdate.AppendFiles(List.of()));
     }
     return index < segments.size()
-        ? linkSegment(segments.get(index))
+        ? linkSegment(segments.get(index), head.tiered().offsets())
         : linkBases(pageBatches.get(index - segments.size()));
   }
 
@@ -107,12 +108,12 @@ public final class HistoryLinker {
     return sequence > segments.size() + pageBatches.size();
   }
 
-  private RestoreStep linkSegment(Segment segment) {
+  private RestoreStep linkSegment(Segment segment, long[] startOffsets) {
     List<ChangelogFile> files = new ArrayList<>();
     List<Integer> truncatedIndexes = new ArrayList<>();
     List<TruncateTask> tasks = new ArrayList<>();
     for (ChangelogFile file : source.getStore().readIndex(segment).getFiles()) {
-      List<OffsetRange> kept = findKeptRanges(file);
+      List<OffsetRange> kept = findKeptRanges(file, startOffsets);
       if (kept.isEmpty()) {
         continue;
       }
@@ -157,12 +158,13 @@ public final class HistoryLinker {
     return ObjectNames.getBorrowedName(point.table().uuid(), name);
   }
 
-  private List<OffsetRange> findKeptRanges(ChangelogFile file) {
+  private List<OffsetRange> findKeptRanges(ChangelogFile file, long[] startOffsets) {
     List<OffsetRange> kept = new ArrayList<>();
     for (FileRange range : file.ranges()) {
       long endOffset = Math.min(range.endOffset(), point.endOffsets()[range.bucket()]);
-      if (endOffset > range.startOffset()) {
-        kept.add(new OffsetRange(range.bucket(), range.startOffset(), endOffset));
+      long startOffset = Math.max(range.startOffset(), startOffsets[range.bucket()]);
+      if (endOffset > startOffset) {
+        kept.add(new OffsetRange(range.bucket(), startOffset, endOffset));
       }
     }
     return kept;
@@ -183,15 +185,27 @@ public final class HistoryLinker {
 
   private long[] findNewestBaseOffsets() {
     return IntStream.range(0, point.table().bucketCount())
-        .mapToObj(bucket -> source.findBase(bucket, point.endOffsets()[bucket]))
-        .mapToLong(base -> base == null ? 0 : base.endOffset())
+        .mapToLong(this::findNewestBaseOffset)
         .toArray();
   }
 
-  /** Returns where the oldest linked segment starts. */
+  private long findNewestBaseOffset(int bucket) {
+    Base base = source.findBase(bucket, point.endOffsets()[bucket]);
+    checkArgument(
+        base != null || source.getHead().earliestOffsets()[bucket] == 0,
+        "bucket %s of table '%s' has no readable base up to offset %s, and earlier changes have expired",
+        bucket,
+        point.table().name(),
+        point.endOffsets()[bucket]);
+    return base == null ? 0 : base.endOffset();
+  }
+
+  /** Returns the bases' offsets if older history is skipped, or else the oldest segment's start. */
   private Frontier findStart() {
     long[] offsets = source.getHead().tiered().offsets().clone();
-    if (!segments.isEmpty()) {
+    if (point.skipsOldHistory()) {
+      offsets = earliestOffsets.clone();
+    } else if (!segments.isEmpty()) {
       offsets = source.getStore().readFrontier(segments.getFirst()).offsets().clone();
       for (ChangelogFile file : source.getStore().readIndex(segments.getFirst()).getFiles()) {
         for (FileRange range : file.ranges()) {

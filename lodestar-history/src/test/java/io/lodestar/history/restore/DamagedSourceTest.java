@@ -9,6 +9,7 @@ import io.lodestar.history.Retention;
 import io.lodestar.history.TestTable;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.RepairTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.Base;
@@ -79,6 +80,38 @@ class DamagedSourceTest {
         .isEqualTo(table.getHead().earliestOffsets());
     assertThat(verifyRestore(Long.MAX_VALUE, RestorePoint::withoutOldHistory).earliestOffsets())
         .doesNotContain(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, forever, 0", "2, 40min, 0", "3, forever, 7", "4, 40min, 3", "5, forever, 50"})
+  void skippedHistoryNeedsNoFileBelowTheBases(int seed, String retention, int minutesBack)
+      throws IOException {
+    writeHistory(seed, retention);
+    // Without compaction, old and new files share merged segments.
+    for (int round = 0; round < 16; round++) {
+      table.tierChanges();
+      if (round == 3 || round == 4 || round == 6) {
+        var task =
+            new BaseTask(table.info, table.getHead().sequence(), List.of(round / 2 - 1), 1 << 20);
+        table.commitUpdate(new HistoryUpdate.AddBases(table.runTask(task).bases()));
+      }
+    }
+    long maxTimestamp = table.nowMicros - minutesBack * 60_000_000L;
+    long[] baseOffsets =
+        verifyRestore(maxTimestamp, RestorePoint::withoutOldHistory).earliestOffsets();
+    table.getHead().segments().stream()
+        .flatMap(segment -> table.store.readIndex(segment).getFiles().stream())
+        .filter(
+            file ->
+                file.ranges().stream()
+                    .allMatch(range -> range.endOffset() <= baseOffsets[range.bucket()]))
+        .forEach(file -> deleteObject(file.name()));
+
+    Head copy = verifyRestore(maxTimestamp, RestorePoint::withoutOldHistory);
+
+    assertThat(copy.countBorrowedBytes()).isZero();
+    assertThat(copy.segments().stream().mapToLong(segment -> segment.manifest().countRows()).sum())
+        .isEqualTo(Arrays.stream(copy.tiered().offsets()).sum() - Arrays.stream(baseOffsets).sum());
   }
 
   @Test
