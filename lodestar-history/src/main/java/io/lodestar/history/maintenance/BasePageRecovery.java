@@ -61,6 +61,11 @@ public final class BasePageRecovery {
    * Returns the bases by bucket and offset, or nothing if it would drop one that current rows need.
    */
   public Optional<List<Base>> recoverBases() throws IOException {
+    return recoverBases(/* needsEarliestBases= */ true);
+  }
+
+  /** Unless {@code needsEarliestBases}, the result may lack a base at an earliest offset. */
+  Optional<List<Base>> recoverBases(boolean needsEarliestBases) throws IOException {
     for (Manifest manifest : requireNonNull(head.basePages().get(pageNumber)).listManifests()) {
       readManifest(manifest);
     }
@@ -83,36 +88,76 @@ public final class BasePageRecovery {
     }
     if (!missingIds.isEmpty()) {
       addEarlierBases(missingIds, bases);
+      addListedBases(missingIds, bases);
     }
     addIntermediateBases(bases);
     bases.sort(Comparator.comparingInt(Base::bucket).thenComparingLong(Base::endOffset));
-    return missingIds.isEmpty() && hasChangelogFiles(bucketsToRecompute)
+    return (missingIds.isEmpty() || !needsEarliestBases) && hasChangelogFiles(bucketsToRecompute)
         ? Optional.of(bases)
         : Optional.empty();
   }
 
-  /** Their timestamps are those of their last changes. */
   private void addIntermediateBases(List<Base> bases) throws IOException {
-    var index = new RangeIndex(store, head);
     for (Base base : listedBases.values()) {
-      int bucket = base.bucket();
-      long endOffset = base.endOffset();
-      if (endOffset <= head.earliestOffsets()[bucket]
-          || endOffset >= head.baseSummaries().get(bucket).endOffset()) {
-        continue;
-      }
-      try (ChangelogReader changes =
-          index.openChanges(List.of(new OffsetRange(bucket, endOffset - 1, endOffset)))) {
-        long timestamp = requireNonNull(changes.readBatch()).timestampMicros();
-        bases.add(
-            Base.of(bucket, endOffset, timestamp, base.files())
-                .withCommit(base.sequence(), clusterAgeMicros));
-      } catch (UnreadableFileException _) {
-        // A base without a timestamp cannot be kept.
-      } catch (RuntimeException e) {
-        DamagedObjects.throwUnlessDamage(store, e);
+      if (base.endOffset() > head.earliestOffsets()[base.bucket()]
+          && base.endOffset() < head.baseSummaries().get(base.bucket()).endOffset()) {
+        recoverTimestamp(base).ifPresent(bases::add);
       }
     }
+  }
+
+  /** Moves the bases that the manifests describe from {@code missingIds} to {@code bases}. */
+  private void addListedBases(Set<BaseId> missingIds, List<Base> bases) throws IOException {
+    for (BaseId id : List.copyOf(missingIds)) {
+      Base listed = listedBases.get(id);
+      if (listed == null && hasListedAllRows()) {
+        listed = new Base(id.bucket(), id.endOffset(), 0, head.sequence(), List.of(), 0);
+      }
+      Optional<Base> base = listed == null ? Optional.empty() : recoverTimestamp(listed);
+      if (base.isPresent()) {
+        missingIds.remove(id);
+        bases.add(base.get());
+      }
+    }
+  }
+
+  /** Returns whether the head's row count proves that each base without listed files is empty. */
+  private boolean hasListedAllRows() {
+    Manifest manifest = requireNonNull(head.basePages().get(pageNumber)).allBasesManifest();
+    return !head.needsIcebergUpgrade()
+        && listedBases.values().stream().mapToLong(Base::countRows).sum()
+            == (manifest == null ? 0 : manifest.countRows());
+  }
+
+  /**
+   * Returns {@code base} with the timestamp of its last change, or nothing if that is unreadable.
+   * If retention has removed the change, the next one gives an upper bound, below which reads by
+   * time are refused.
+   */
+  private Optional<Base> recoverTimestamp(Base base) throws IOException {
+    var index = new RangeIndex(store, head);
+    int bucket = base.bucket();
+    try {
+      long offset = base.endOffset() - 1;
+      if (base.endOffset() == head.earliestOffsets()[bucket]) {
+        offset = Math.max(offset, index.findFirstStoredOffset(bucket));
+      }
+      if (offset >= head.tiered().offsets()[bucket]) {
+        return Optional.empty();
+      }
+      try (ChangelogReader changes =
+          index.openChanges(List.of(new OffsetRange(bucket, offset, offset + 1)))) {
+        long timestamp = requireNonNull(changes.readBatch()).timestampMicros();
+        return Optional.of(
+            Base.of(bucket, base.endOffset(), timestamp, base.files())
+                .withCommit(base.sequence(), clusterAgeMicros));
+      }
+    } catch (UnreadableFileException _) {
+      // A base without a timestamp cannot be kept.
+    } catch (RuntimeException e) {
+      DamagedObjects.throwUnlessDamage(store, e);
+    }
+    return Optional.empty();
   }
 
   /**
@@ -158,7 +203,14 @@ public final class BasePageRecovery {
    */
   private void addEarlierBases(Set<BaseId> missingIds, List<Base> bases) {
     var commits = new EarlierCommits(store, head.sequence());
-    Iterator<BasePage> pages = commits.streamBasePages(pageNumber).iterator();
+    addEarlierBases(commits, commits.streamBasePages(pageNumber).iterator(), missingIds, bases);
+    if (!missingIds.isEmpty()) {
+      addEarlierBases(commits, commits.streamStoredBasePages().iterator(), missingIds, bases);
+    }
+  }
+
+  private void addEarlierBases(
+      EarlierCommits commits, Iterator<BasePage> pages, Set<BaseId> missingIds, List<Base> bases) {
     while (!missingIds.isEmpty() && pages.hasNext()) {
       for (Base base : pages.next().bases()) {
         var id = new BaseId(base.bucket(), base.endOffset());

@@ -1,12 +1,15 @@
 package io.lodestar.history.maintenance;
 
+import com.google.common.collect.Streams;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.PartialHeads;
 import io.lodestar.history.metadata.TableStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +53,20 @@ public final class EarlierCommits {
             commit ->
                 DamagedObjects.readIfIntact(
                     store, () -> store.readBasePage(commit.head(), pageNumber))
+                    .stream());
+  }
+
+  /**
+   * Returns the intact versions of all base pages, newest first, also those without a marker. A
+   * backup has only the newest marker.
+   */
+  Stream<BasePage> streamStoredBasePages() {
+    return Streams.stream(store.listAll())
+        .filter(name -> name.endsWith(".bases") && ObjectNames.parseStamp(name) < endSequence)
+        .sorted(Comparator.reverseOrder())
+        .flatMap(
+            name ->
+                DamagedObjects.readIfIntact(store, () -> store.readDocument(name, BasePage.class))
                     .stream());
   }
 

@@ -30,6 +30,7 @@ public record RestorePoint(
 
   public RangeIndex openIndex(HistoryStore store) {
     TableStore source = store.getTable(table.uuid());
-    return RestoreSourceStore.openIndex(source, source.readHead(head));
+    return RestoreSourceStore.openIndex(
+        source, source.readHead(head), /* needsEarliestBases= */ !skipsOldHistory);
   }
 }

@@ -34,18 +34,25 @@ final class RestoreSourceStore extends TableStore {
 
   private final TableStore stored;
   private final Head head;
+  private final boolean needsEarliestBases;
   private final Map<String, SegmentIndex> indexes = new ConcurrentHashMap<>();
   private final Map<String, Frontier> frontiers = new ConcurrentHashMap<>();
   private final Map<String, BasePage> pages = new ConcurrentHashMap<>();
 
-  private RestoreSourceStore(TableStore stored, Head head) {
+  private RestoreSourceStore(TableStore stored, Head head, boolean needsEarliestBases) {
     super(stored);
     this.stored = stored;
     this.head = head;
+    this.needsEarliestBases = needsEarliestBases;
   }
 
   static RangeIndex openIndex(TableStore store, Head head) {
-    return new RangeIndex(new RestoreSourceStore(store, head), head);
+    return openIndex(store, head, /* needsEarliestBases= */ true);
+  }
+
+  /** Unless {@code needsEarliestBases}, a derived page may lack a base at an earliest offset. */
+  static RangeIndex openIndex(TableStore store, Head head, boolean needsEarliestBases) {
+    return new RangeIndex(new RestoreSourceStore(store, head, needsEarliestBases), head);
   }
 
   @Override
@@ -75,7 +82,7 @@ final class RestoreSourceStore extends TableStore {
         () -> stored.readBasePage(pageHead, pageNumber),
         () ->
             new BasePageRecovery(stored, pageHead, pageNumber, /* clusterAgeMicros= */ 0)
-                .recoverBases()
+                .recoverBases(needsEarliestBases)
                 .ifPresent(bases -> pages.put(page.name(), new BasePage(bases))));
   }
 

@@ -124,6 +124,20 @@ public final class RangeIndex {
     return earliestOffset == 0 ? null : findBase(bucket, earliestOffset);
   }
 
+  /**
+   * Expired changes stay until their segment is removed, and restores and compactions copy them.
+   */
+  public long findFirstStoredOffset(int bucket) {
+    if (head.earliestOffsets()[bucket] == 0 || head.segments().isEmpty()) {
+      return head.earliestOffsets()[bucket];
+    }
+    Segment oldest = head.segments().getFirst();
+    List<SegmentIndex.Entry> entries = store.readIndex(oldest).getEntries(bucket);
+    return entries.isEmpty()
+        ? store.readFrontier(oldest).offsets()[bucket]
+        : entries.getFirst().range().startOffset();
+  }
+
   void checkBucket(int bucket) {
     int bucketCount = head.table().bucketCount();
     checkArgument(

@@ -14,6 +14,7 @@ import io.lodestar.history.maintenance.RepairTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.plan.RangeIndex;
 import java.io.IOException;
@@ -83,6 +84,24 @@ class DamagedSourceTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostBasePageOfBackupIsDerived(boolean isCollected) throws IOException {
+    writeHistory(1, "40min");
+    if (isCollected) {
+      table.collectGarbage();
+    }
+    table.store.listMarkerSequences().stream()
+        .skip(1)
+        .forEach(sequence -> deleteObject(ObjectNames.getMarkerName(sequence)));
+    deleteObject(table.getHead().basePages().get(0).name());
+
+    assertThat(verifyRestore(Long.MAX_VALUE, point -> point).earliestOffsets())
+        .isEqualTo(table.getHead().earliestOffsets());
+    verifyRestore(table.nowMicros - 180_009_500, point -> point);
+    verifyRestore(Long.MAX_VALUE, RestorePoint::withoutOldHistory);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, forever, 0", "2, 40min, 0", "3, forever, 7", "4, 40min, 3", "5, forever, 50"})
   void skippedHistoryNeedsNoFileBelowTheBases(int seed, String retention, int minutesBack)
       throws IOException {
@@ -112,6 +131,30 @@ class DamagedSourceTest {
     assertThat(copy.countBorrowedBytes()).isZero();
     assertThat(copy.segments().stream().mapToLong(segment -> segment.manifest().countRows()).sum())
         .isEqualTo(Arrays.stream(copy.tiered().offsets()).sum() - Arrays.stream(baseOffsets).sum());
+  }
+
+  @Test
+  void skippedHistoryNeedsNoEarliestBase() throws IOException {
+    writeHistory(1, "40min");
+    long[] endOffsets = table.getHead().tiered().offsets().clone();
+    endOffsets[1] = table.getHead().earliestOffsets()[1];
+    table.collectGarbage();
+    table.openIndex().findEarliestBase(1).files().forEach(file -> deleteObject(file.name()));
+    String pageName = table.getHead().basePages().get(0).name();
+    deleteObject(pageName);
+
+    verifyRestore(Long.MAX_VALUE, RestorePoint::withoutOldHistory);
+    assertThatThrownBy(() -> verifyRestore(Long.MAX_VALUE, point -> point))
+        .hasMessageContaining(pageName);
+    var pointAtLostBase =
+        new RestorePoint(
+            table.info,
+            table.commit.headName(),
+            endOffsets,
+            /* hasLaterChanges= */ true,
+            /* skipsOldHistory= */ true);
+    assertThatThrownBy(() -> verifyRestore(Long.MAX_VALUE, _ -> pointAtLostBase))
+        .hasMessageContaining("no readable base");
   }
 
   @Test

@@ -7,8 +7,6 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
-import io.lodestar.history.metadata.Head;
-import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.SegmentIndex;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
@@ -30,7 +28,7 @@ record ColumnAudit(HistoryReader reader, TableInfo table, int bucket) {
   long verifyChangelogFiles(long startOffset, long endOffset) throws IOException {
     RangeIndex index = reader.openIndex(table);
     TableStore store = index.getStore();
-    long offset = Math.clamp(findFirstStoredOffset(index), startOffset, endOffset);
+    long offset = Math.clamp(index.findFirstStoredOffset(bucket), startOffset, endOffset);
     List<SegmentIndex.Entry> entries =
         index.findEntries(new OffsetRange(bucket, offset, endOffset), MAX_FILE_COUNT);
     for (SegmentIndex.Entry entry : entries) {
@@ -81,22 +79,7 @@ record ColumnAudit(HistoryReader reader, TableInfo table, int bucket) {
   /** Returns false if compaction, a repair or retention has removed the file of {@code entry}. */
   private boolean isCurrent(SegmentIndex.Entry entry, long offset) {
     RangeIndex index = reader.openIndex(table);
-    return findFirstStoredOffset(index) <= offset
+    return index.findFirstStoredOffset(bucket) <= offset
         && index.findEntries(new OffsetRange(bucket, offset, offset + 1), 1).contains(entry);
-  }
-
-  /**
-   * Expired changes stay until their segment is removed, and restores and compactions copy them.
-   */
-  private long findFirstStoredOffset(RangeIndex index) {
-    Head head = index.getHead();
-    if (head.earliestOffsets()[bucket] == 0 || head.segments().isEmpty()) {
-      return head.earliestOffsets()[bucket];
-    }
-    Segment oldest = head.segments().getFirst();
-    List<SegmentIndex.Entry> entries = index.getStore().readIndex(oldest).getEntries(bucket);
-    return entries.isEmpty()
-        ? index.getStore().readFrontier(oldest).offsets()[bucket]
-        : entries.getFirst().range().startOffset();
   }
 }
