@@ -30,6 +30,7 @@ public final class SimulatedHost {
   long linkIdleNanos;
 
   private long maxIoNanos = DEFAULT_IO_LATENCY.toNanos();
+  private long slowIoEndNanos;
 
   SimulatedHost(String name) {
     this.name = name;
@@ -62,8 +63,17 @@ public final class SimulatedHost {
     setIoLatency(DEFAULT_IO_LATENCY);
   }
 
-  long drawIoNanos(RandomGenerator random) {
-    return random.nextLong(maxIoNanos / 4, maxIoNanos);
+  /** Returns when the last task ends that started while the disk was slow. */
+  public long getSlowIoEndNanos() {
+    return slowIoEndNanos;
+  }
+
+  long drawIoEndNanos(long nowNanos, RandomGenerator random) {
+    long endNanos = nowNanos + random.nextLong(maxIoNanos / 4, maxIoNanos);
+    if (maxIoNanos > DEFAULT_IO_LATENCY.toNanos()) {
+      slowIoEndNanos = Math.max(slowIoEndNanos, endNanos);
+    }
+    return endNanos;
   }
 
   boolean canReach(SimulatedHost target) {

@@ -153,7 +153,7 @@ public final class SimulatedProcess implements Environment {
       idleThreadCount--;
       Runnable task = tasks.remove();
       simulation.addEvent(
-          simulation.getNanoTime() + host.drawIoNanos(random),
+          host.drawIoEndNanos(simulation.getNanoTime(), random),
           SimulatedProcess.this,
           () -> {
             idleThreadCount++;
