@@ -2,6 +2,7 @@ package io.lodestar.cli.sql;
 
 import io.lodestar.cli.sql.SqlText.Token;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.StringJoiner;
  * reader and its cast, copies a string into a BLOB as it is.
  */
 final class JsonInputs {
+  private static final String JSON_FORMAT = "json|jsonl|ndjson";
   private static final String STAGING_TABLE = "temp.main._lodestar_json_rows";
 
   private final EmbeddedDatabase database;
@@ -41,8 +43,7 @@ final class JsonInputs {
     int tableEndIndex = copy.findOuterToken("(", "FROM");
     String table = copy.getText(1, tableEndIndex);
     String list = tableEndIndex < fromIndex ? copy.getText(tableEndIndex + 1, fromIndex - 1) : "*";
-    // Only JSON accepts the option.
-    if (!canPrepare(ParquetExports.formatProbe(copy, fromIndex + 1, "ARRAY true"))) {
+    if (!readsJson(copy, fromIndex + 1)) {
       return copy;
     }
     var names = new StringJoiner(", ");
@@ -75,6 +76,31 @@ final class JsonInputs {
     return SqlText.splitScript(
             "INSERT INTO %s (%s) SELECT %s FROM %s".formatted(table, names, values, STAGING_TABLE))
         .getFirst();
+  }
+
+  /** A probe with an option of JSON would abort the transaction if the format is another. */
+  private boolean readsJson(SqlText copy, int pathIndex) throws SQLException {
+    for (int index = pathIndex + 1; index < copy.tokens().size(); index++) {
+      if (copy.getToken(index).getContent().equalsIgnoreCase("FORMAT")
+          && copy.getToken(index - 1).isAnyOf("(", ",")) {
+        return copy.getToken(index + 1).getContent().matches("(?i)" + JSON_FORMAT);
+      }
+    }
+    String path = copy.getToken(pathIndex).getContent();
+    if (copy.getToken(pathIndex).isAnyOf("(")) {
+      try (PreparedStatement query =
+          database
+              .getConnection()
+              .prepareStatement(
+                  "SELECT " + copy.getText(pathIndex, copy.findClosingToken(pathIndex) + 1))) {
+        ResultSet result = query.executeQuery();
+        result.next();
+        path = String.valueOf(result.getString(1));
+      }
+    } else if (copy.getToken(pathIndex + 1).isAnyOf(".")) {
+      path = copy.getText(pathIndex, pathIndex + 3);
+    }
+    return path.matches("(?is).*\\.(" + JSON_FORMAT + ")(\\.gz|\\.zst)?");
   }
 
   /** Wraps each scan that declares a BLOB column, as in {@code columns = {code: 'BLOB'}}. */

@@ -40,14 +40,6 @@ final class ParquetExports {
   /** Lets DuckDB evaluate the target and the format. Only Parquet accepts the option. */
   static boolean writesParquet(EmbeddedDatabase database, SqlText statement, int targetIndex)
       throws SQLException {
-    String probe = formatProbe(statement, targetIndex, OPTION + " 0");
-    return KeyFilters.serializePlan(database, probe, /* isOptimized= */ false).has("plans");
-  }
-
-  /**
-   * Returns an export with the file name and the format of {@code statement}, and {@code option}.
-   */
-  static String formatProbe(SqlText statement, int targetIndex, String option) {
     int tokenCount = statement.tokens().size();
     int optionsIndex = statement.tokens().getLast().parentIndex();
     int targetEndIndex = optionsIndex > targetIndex ? optionsIndex : tokenCount;
@@ -65,7 +57,8 @@ final class ParquetExports {
         statement.getToken(0).isAnyOf("COPY")
             ? statement.getText(targetIndex, targetEndIndex)
             : "'directory'";
-    return "COPY (SELECT 1) TO %s (%s%s)".formatted(target, format, option);
+    String probe = "COPY (SELECT 1) TO %s (%s%s 0)".formatted(target, format, OPTION);
+    return KeyFilters.serializePlan(database, probe, /* isOptimized= */ false).has("plans");
   }
 
   private static boolean mayHaveFloatingPoint(Connection connection, SqlText copy) {

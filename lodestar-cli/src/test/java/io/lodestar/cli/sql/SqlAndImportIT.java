@@ -524,6 +524,7 @@ class SqlAndImportIT {
       strings = {
         "CREATE TABLE saved (id INT, code BLOB); COPY saved FROM '%s'; FROM saved",
         "BEGIN; CREATE TABLE saved (id INT, code BLOB, twice AS (2 * id)); COPY saved FROM '%1$s'; DELETE FROM saved; COPY saved (code, id) FROM '%1$s' (FORMAT json); SELECT id, code FROM saved",
+        "CREATE TABLE saved (id INT, code BLOB); SET VARIABLE path = '%s'; COPY saved FROM (getvariable('path')); FROM saved",
         "FROM read_json('%s', columns = {id: 'INT', 'code': 'BLOB'}) AS saved"
       })
   void readsBytesThatItExportedToJson(String script) {
@@ -531,6 +532,19 @@ class SqlAndImportIT {
     runQuery("COPY (%s) TO '%s'".formatted(BYTE_ROWS, file));
     assertThat(runQuery(script.formatted(file) + " ORDER BY id").out())
         .isEqualTo(runQuery(BYTE_ROWS + " ORDER BY id").out());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void copiesFromAFileInATransaction(String format) {
+    Path file = directory.resolve("transaction." + format);
+    runQuery("COPY (%s) TO '%s'".formatted(BYTE_ROWS, file));
+    assertThat(
+            runQuery(
+                    "BEGIN; CREATE TABLE saved (id INT, code BLOB); COPY saved FROM '%s'; COMMIT; FROM saved"
+                        .formatted(file))
+                .getLines())
+        .hasSize(5);
   }
 
   @Test
