@@ -17,5 +17,7 @@ Status: open.
 | Failing at the first retraction | Stops jobs whose rows change only before they expire, which are right |
 | Failing at the retraction of an expired row | The source does not know whether the row had passed the filter |
 | Passing all retractions, by changing the generated code | Deletes rows that never passed, such as those of a backfill, and corrupts aggregates |
+| Passing them to a sink that stores its rows and ignores the others | Evaluates the projection on rows that the filter guards against, such as a division by zero, and does not help aggregates |
+| Evaluating a retraction as of the job's start | Also retracts rows that arrived after they had expired |
 
 **Tests.** `UnsafeOptionsIT.randomFilterFailsAtFirstRetraction` covers the fix, and `filterOnCurrentTimeDeletesExpiredRowThatLeavesTheTable` is expected to fail.

@@ -463,10 +463,19 @@ class SinkRecoveryIT {
     cluster.waitForRows(sink, Sets.union(createRows(0, 10, 1), Set.of(createRow(10, 2))));
   }
 
-  /** The paused branch delivers the order's first version, and its retraction, after the second. */
+  @Test
+  void reorderedChangesLeaveTheNewestOffset() {
+    checkReorderedChanges("change_offset");
+  }
+
   @Test
   @ExpectedFailure(bug = "flink-selected-metadata-is-outdated", symptom = "the selected offset")
-  void reorderedChangesLeaveTheNewestOffset() {
+  void reorderedChangesLeaveTheExpressionOfTheNewestOffset() {
+    checkReorderedChanges("MOD(change_offset, 10)");
+  }
+
+  /** The paused branch delivers the order's first version, and its retraction, after the second. */
+  private void checkReorderedChanges(String offsetExpression) {
     orders.upsertRow(createRow(0, 1));
     orders.upsertRow(createRow(0, 7));
     TableEnvironment environment =
@@ -476,7 +485,7 @@ class SinkRecoveryIT {
     environment.executeSql(
         "CREATE TEMPORARY TABLE changes (change_offset BIGINT METADATA FROM 'offset' VIRTUAL) WITH ('table' = '%1$s', 'scan.startup.mode' = 'earliest') LIKE %1$s"
             .formatted(orders.getInfo().name()));
-    String select = " SELECT id, CAST(change_offset AS INT) FROM changes WHERE ";
+    String select = " SELECT id, CAST(" + offsetExpression + " AS INT) FROM changes WHERE ";
     JobID job =
         FlinkCluster.submitJob(
             environment,

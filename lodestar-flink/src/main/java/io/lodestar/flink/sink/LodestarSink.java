@@ -177,16 +177,22 @@ public final class LodestarSink
         sharesWriter && !BufferTopology.runsAsBatch(rows.getExecutionEnvironment())
             ? SinkGroup.findGroup(input).orElse(null)
             : null;
-    if (group == null) {
-      prepareWriter(List.of(input), input.buffering());
-      return BufferTopology.addBuffers(
-          BufferTopology.partitionIfRescaled(rows, this, binding), input, replacesNoBuffering);
-    }
-    if (!group.isLeader(this)) {
+    if (group != null && !group.isLeader(this)) {
       return SinkGroup.dropRows(input);
     }
-    prepareWriter(group.inputs(), group.getBuffering());
-    return group.mergeInputs();
+    List<SinkInput> inputs = group == null ? List.of(input) : group.inputs();
+    prepareWriter(inputs, group == null ? input.buffering() : group.getBuffering());
+    DataStream<RowData> buffered =
+        group == null
+            ? BufferTopology.addBuffers(
+                BufferTopology.partitionIfRescaled(rows, this, binding), input, replacesNoBuffering)
+            : group.mergeInputs();
+    // This follows the choice of the buffers, which recognizes Flink's operator by its class.
+    for (SinkInput member : inputs) {
+      SinkUpsertMaterializerWithMaxima.replaceMaterializer(
+          member.rows().getTransformation(), member.binding());
+    }
+    return buffered;
   }
 
   private void prepareWriter(List<SinkInput> inputs, Buffering resolved) {

@@ -16,6 +16,7 @@ import io.lodestar.core.row.BucketPruner;
 import io.lodestar.core.row.InList;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.InvalidJobStateException;
+import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
 import io.lodestar.flink.TypeMapping;
@@ -155,6 +156,11 @@ public final class LodestarSource
     LodestarSource copy = withMetadata(metadata);
     copy.refusesWatermarkConsumers = true;
     return copy;
+  }
+
+  @Internal
+  public PlannedTable getTable() {
+    return binding.table();
   }
 
   /** Returns whether a retraction has another value in this field than the row that it retracts. */
