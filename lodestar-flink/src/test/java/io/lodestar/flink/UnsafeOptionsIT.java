@@ -11,6 +11,7 @@ import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Options and metadata columns with which a sink could differ from the query's result. */
@@ -479,6 +481,121 @@ class UnsafeOptionsIT {
     orders.deleteRow(Row.of("id", 1));
 
     assertThat(drainJob(job)).containsOnly(createRow(9, 3));
+  }
+
+  /** The first query has only stable columns, so its index has the keys of an earlier release. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ADAPTIVE", "MAP"})
+  void materializerRetractsRowsRestoredWithKeysOfAllColumns(String strategy) {
+    String query =
+        "SELECT o.sku, o.id + p.sku * %s FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
+    String prefix = "table.exec.sink.upsert-materialize-strategy.";
+    Map<String, String> settings = new HashMap<>();
+    settings.put("parallelism.default", "1");
+    settings.put(prefix + "type", strategy);
+    settings.put(prefix + "adaptive.threshold.low", "1");
+    settings.put(prefix + "adaptive.threshold.high", "2");
+    JobID job = submitStatement(formatInsert(query.formatted("p.sku")), settings);
+    waitForSinkRow(1);
+    orders.upsertRow(createRow(2, 1));
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 3)));
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+    job = submitStatement(formatInsert(query.formatted("RAND_INTEGER(1)")), settings);
+
+    orders.deleteRow(Row.of("id", 2));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+  }
+
+  /** The second query retracts another value than the first has stored, as earlier releases did. */
+  @Test
+  @ExpectedFailure(bug = "flink-savepoint-has-retracted-rows", symptom = STALE_ROW)
+  void rowWhoseRetractionWasDroppedBeforeSavepointDoesNotReturn() {
+    String query =
+        "SELECT o.id, p.sku * (%s) FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
+    JobID job = startJob(query.formatted("p.sku"));
+    waitForSinkRow(1);
+    job = resumeJob(query.formatted("p.sku + 1"), flink.stopWithSavepoint(job, false));
+    orders.upsertRow(createRow(1, 9));
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 90)));
+    job = resumeJob(query.formatted("RAND_INTEGER(1)"), flink.stopWithSavepoint(job, false));
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW, createRow(1, 90));
+  }
+
+  /** With filters on the key, no row moves, and the planner can drop retractions. */
+  @ParameterizedTest
+  @CsvSource({"sku < 5, sku >= 5", "id < 5, id >= 5"})
+  void unionWithPlanOfUnbufferedSavepointKeepsMovedRows(String firstFilter, String secondFilter) {
+    String statement = formatUnbufferedUnion(firstFilter, secondFilter, "");
+    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
+    JobID job = submitWithUnbufferedPlan(statement, Map.of());
+    ids.forEach(id -> orders.upsertRow(createRow(id, 2 + id % 2 * 5)));
+    waitForSinkRow(139);
+    job =
+        submitStatement(
+            statement,
+            Map.of(
+                "parallelism.default",
+                "1",
+                "execution.state-recovery.path",
+                flink.stopWithSavepoint(job, false)));
+
+    List<Row> movedRows = ids.stream().map(id -> createRow(id, 7 - id % 2 * 5)).toList();
+    movedRows.forEach(orders::upsertRow);
+    orders.upsertRow(createRow(1, 2));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsAll(movedRows).hasSize(ids.size() + 1);
+  }
+
+  /** Without a buffer timeout, the writer gets all changes of one branch before the other's. */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-unbuffered-union-deletes-moved-row",
+      symptom = "the rows after the move")
+  void unionWithPlanOfUnbufferedSavepointKeepsMovedRowsBesideOtherSink() {
+    String copyName = createTable("copy").getInfo().name();
+    JobID job =
+        submitWithUnbufferedPlan(
+            formatUnbufferedUnion(
+                "sku < 5", "sku >= 5", "INSERT INTO " + copyName + " SELECT id, sku FROM orders;"),
+            Map.of("execution.buffer-timeout.enabled", "false"));
+    orders.upsertRow(createRow(2, 7));
+    cluster.waitForRows(copyName, Set.of(FIRST_ROW, createRow(2, 7)));
+
+    Set<Row> movedRows = Set.of(createRow(1, 7), createRow(2, 1));
+    movedRows.forEach(orders::upsertRow);
+    cluster.waitForRows(copyName, movedRows);
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink.getInfo().name()))
+        .as("the rows after the move")
+        .isEqualTo(movedRows);
+  }
+
+  private String formatUnbufferedUnion(
+      String firstFilter, String secondFilter, String otherStatements) {
+    String insert =
+        formatInsert("/*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders WHERE ");
+    return "EXECUTE STATEMENT SET BEGIN %s; %s; %s END"
+        .formatted(insert + firstFilter, insert + secondFilter, otherStatements);
+  }
+
+  /** The savepoint of another job without a buffer selects the plan, and gives it no state. */
+  private JobID submitWithUnbufferedPlan(String statement, Map<String, String> overrides) {
+    JobID otherJob =
+        submitStatement(
+            formatInsert("SELECT id, sku FROM orders"), Map.of("parallelism.default", "1"));
+    waitForSinkRow(1);
+    Map<String, String> settings = new HashMap<>(overrides);
+    settings.put("parallelism.default", "1");
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(otherJob, false));
+    settings.put("execution.state-recovery.ignore-unclaimed-state", "true");
+    return submitStatement(statement, settings);
   }
 
   @Test

@@ -2,9 +2,12 @@ package io.lodestar.flink.sink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.source.Savepoints;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
@@ -78,16 +81,13 @@ final class BufferTopology {
   static DataStream<RowData> addBuffers(
       DataStream<RowData> partitioned, SinkInput input, boolean replacesNoBuffering) {
     if (input.buffering() == Buffering.NONE) {
-      return partitioned;
+      return needsUpsertUnionBuffer(input) ? addUpsertUnionBuffer(partitioned, input) : partitioned;
     }
     TableBinding binding = input.binding();
     var upstream = new UpstreamGraph(partitioned);
-
-    // An operator's generated id depends on whether its successor is chained to it. This one is
-    // chained wherever a writer would be, so savepoints resume with and without the shuffle.
     DataStream<RowData> rows =
-        addOperator(partitioned, "Input", new StreamMap<RowData, RowData>(row -> row), binding)
-            .name(replacesNoBuffering ? Savepoints.RETRACTING_INPUT_NAME : "Input");
+        addInputOperator(
+            partitioned, replacesNoBuffering ? Savepoints.RETRACTING_INPUT_NAME : "Input", binding);
     UnionRows unionRows =
         input.tracksUnionRows()
             ? new UnionRows(
@@ -97,6 +97,59 @@ final class BufferTopology {
             : null;
     return addKeyedBuffers(
         rows, upstream, input, input.buffering(), binding.cluster().requestTimeout(), unionRows);
+  }
+
+  /**
+   * A union needs a buffer also if the job keeps the plan of a savepoint. Added operators can
+   * change the generated ids of all but their predecessors, so the job must have no other sink.
+   */
+  private static boolean needsUpsertUnionBuffer(SinkInput input) {
+    StreamExecutionEnvironment environment = input.rows().getExecutionEnvironment();
+    var predecessors = Set.copyOf(input.rows().getTransformation().getTransitivePredecessors());
+    return input.tracksUnionRows()
+        && !runsAsBatch(environment)
+        && !input.holdsFinalResult()
+        && environment.getTransformations().stream()
+                .filter(node -> !predecessors.contains(node))
+                .count()
+            == 1;
+  }
+
+  /** The planner may have dropped a branch's retractions, so each change replaces its row. */
+  private static DataStream<RowData> addUpsertUnionBuffer(
+      DataStream<RowData> partitioned, SinkInput input) {
+    TableBinding binding = input.binding();
+    var upstream = new UpstreamGraph(partitioned);
+    List<UnionBranch> branches =
+        UnionBranches.installTagger(partitioned.getTransformation()).stream()
+            .map(
+                branch ->
+                    new UnionBranch(
+                        branch.id(),
+                        /* isUpsert= */ true,
+                        /* isUnstable= */ false,
+                        ImmutableList.of()))
+            .toList();
+    return addKeyedBuffers(
+        addInputOperator(partitioned, Savepoints.UPSERT_INPUT_NAME, binding),
+        upstream,
+        input,
+        Buffering.RETRACTIONS,
+        binding.cluster().requestTimeout(),
+        new UnionRows(
+            new FieldProjection(binding.rowType(), input.writtenFields()),
+            /* retractsUnseenRows= */ false,
+            branches));
+  }
+
+  /**
+   * An operator's generated id depends on whether its successor is chained to it. This one is
+   * chained wherever a writer would be, so savepoints resume with and without the shuffle.
+   */
+  private static DataStream<RowData> addInputOperator(
+      DataStream<RowData> rows, String name, TableBinding binding) {
+    return addOperator(rows, "Input", new StreamMap<RowData, RowData>(row -> row), binding)
+        .name(name);
   }
 
   /** {@code rows} have the type of {@code input}. */

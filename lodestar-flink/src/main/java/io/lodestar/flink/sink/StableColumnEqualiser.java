@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
+import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.table.data.RowData;
@@ -47,13 +49,19 @@ final class StableColumnEqualiser extends GeneratedRecordEqualiser {
             .ifPresent(
                 materializer ->
                     replaceEqualiser(
-                        materializer, findUnstableColumns(operator).indexes(), binding));
+                        operator.getOperatorFactory(),
+                        materializer,
+                        findUnstableColumns(operator).indexes(),
+                        binding));
       }
     }
   }
 
   private static void replaceEqualiser(
-      Object materializer, Set<Integer> unstableFields, TableBinding binding) {
+      StreamOperatorFactory<?> factory,
+      Object materializer,
+      Set<Integer> unstableFields,
+      TableBinding binding) {
     if (unstableFields.isEmpty()) {
       return;
     }
@@ -70,11 +78,17 @@ final class StableColumnEqualiser extends GeneratedRecordEqualiser {
           materializer,
           new StableColumnEqualiser(projection));
     } else {
+      SequencedMultiSetStateContext context = SinkMaterializers.getStateContext(materializer);
       TaskEnvironments.writeField(
           SequencedMultiSetStateContext.class,
           "keyExtractor",
-          SinkMaterializers.getStateContext(materializer),
+          context,
           new StableKeyExtractor(projection));
+      TaskEnvironments.writeField(
+          SimpleOperatorFactory.class,
+          "operator",
+          factory,
+          new StableKeyMaterializer(context, stableFields));
     }
   }
 

@@ -60,7 +60,7 @@ final class UpstreamGraph {
   /** Further operators that hold no result across a checkpoint barrier, by class name. */
   private static final Pattern BARRIER_ORDERED_CLASS =
       Pattern.compile(
-          "Stream(Map|FlatMap|Filter)|TimestampsAndWatermarksTransformation|SinkUpsertMaterializer(V2)?");
+          "Stream(Map|FlatMap|Filter)|TimestampsAndWatermarksTransformation|SinkUpsertMaterializer(V2)?|StableKeyMaterializer");
 
   /** Likewise by the planner's description, for SQL operators whose class is a generic one. */
   private static final Pattern BARRIER_ORDERED_DESCRIPTION =
@@ -218,7 +218,9 @@ final class UpstreamGraph {
   /** The upsert materializer keeps one row for each key of its input. */
   static boolean forwardsRows(Transformation<?> node) {
     String name = getOperatorName(node);
-    return FORWARDING_OPERATORS.contains(name) || name.startsWith("SinkUpsertMaterializer");
+    return FORWARDING_OPERATORS.contains(name)
+        || name.startsWith("SinkUpsertMaterializer")
+        || name.equals(StableKeyMaterializer.class.getSimpleName());
   }
 
   static boolean hasNondeterministicCall(String expression) {

@@ -20,6 +20,9 @@ public final class Savepoints {
    */
   public static final String RETRACTING_INPUT_NAME = "RetractingInput";
 
+  /** Names the first operator of a sink that has a buffer, but the plan of {@code none}. */
+  public static final String UPSERT_INPUT_NAME = "UpsertInput";
+
   /** With an index, names the operators that pass several sinks' rows to one writer. */
   public static final String STATEMENT_TAGGER_NAME = "StatementTagger";
 
@@ -86,10 +89,13 @@ public final class Savepoints {
   }
 
   /**
-   * Returns whether the table's sink with the buffering {@code none} had a buffer. It may have had
-   * another level then, and the job can have other sinks of the table.
+   * Returns whether the table's sink with the buffering {@code none} had a buffer and received all
+   * retractions. It may have had another level then, and the job can have other sinks of the table.
    */
   public static boolean hasRetractionBuffer(Collection<OperatorState> operators, String sinkName) {
+    if (countSinkOperators(operators, sinkName, UPSERT_INPUT_NAME) > 0) {
+      return false;
+    }
     long bufferCount = countSinkOperators(operators, sinkName, "RetractionBuffer");
     return countSinkOperators(operators, sinkName, RETRACTING_INPUT_NAME) > 0
         || countSinkOperators(operators, sinkName, STATEMENT_TAGGER_NAME + 0) > 0

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 final class WatermarkConsumers {
   private static final Pattern INDEPENDENT_NAME =
       Pattern.compile(
-          "(Source|Sink): .*|.*: (Writer|Committer|(Retracting|Empty)?Input|StatementTagger\\d+"
+          "(Source|Sink): .*|.*: (Writer|Committer|(Retracting|Empty|Upsert)?Input|StatementTagger\\d+"
               + "|RetractionBuffer|CheckpointBuffer)"
               + "|(WatermarkAssigner|MiniBatchAssigner|(Async)?(Calc|Correlate)|Expand|(Lookup|Multi)?Join"
               + "|Rank|(Sort)?Limit|GroupTableAggregate"

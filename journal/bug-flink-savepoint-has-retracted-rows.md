@@ -1,0 +1,18 @@
+# An earlier release's savepoint has retracted rows, which return after a delete
+
+Status: open.
+
+**Found** by a developer (a model), on real processes with the strategies `LEGACY` and `MAP`. Under build 4e0750cc, a join with `ON CONFLICT` selects the metadata timestamp, and a row is updated. After the upgrade the row is deleted, and the sink returns to its value before the update. Rows without such an update are deleted.
+
+**Cause.** That build's materializer dropped each retraction with another timestamp, so its state has rows that have left the result. The savepoint does not say which.
+
+**Attempts.** All were rejected by reading.
+
+| Option | Result |
+|---|---|
+| Keeping only the last row of each key | Loses rows if several have one key. A row that was deleted before the savepoint still stays. |
+| Refusing state in which a key has several rows | Also stops jobs whose state is right, and misses the deleted rows |
+
+**Not tried.** Marking the restored rows, and failing the job when a retraction would expose one.
+
+**Test.** `UnsafeOptionsIT.rowWhoseRetractionWasDroppedBeforeSavepointDoesNotReturn` is expected to fail.

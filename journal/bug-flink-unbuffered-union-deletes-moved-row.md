@@ -1,0 +1,23 @@
+# A statement set that keeps the plan of `none` deletes a row that moves between its statements
+
+Status: open.
+
+**Found** by an independent tester (a model) of the Flink fixes. Two filters write one table with `sink.buffering` = `none`, and resume a savepoint of build 4e0750cc. Of 40 rows that then moved between them, 16 were deleted.
+
+**Cause.** Flink merges the sinks with a union. The job keeps the savepoint's plan, which has no buffer to track each branch's rows.
+
+**Partial fix.** If it is the job's only sink, it gets the buffer, while the planner still sees `none`. Each change replaces its branch's row, because the planner may have dropped retractions. The operator name `UpsertInput` selects that plan again for later savepoints.
+
+**What remains.** A job with another sink, and a bounded query that retracts its own rows.
+
+**Other attempts.** All were rejected by reading.
+
+| Option | Result |
+|---|---|
+| The buffer beside other sinks | It changes the generated ids of deeper operators, and `none` is the only way to resume those savepoints |
+| The buffer of a bounded query | It needs all retractions to know whether a row precedes the job |
+| Refusing the job | Stops jobs whose statements never share a key, which are right |
+
+**Tests.** In `UnsafeOptionsIT`, `unionWithPlanOfUnbufferedSavepointKeepsMovedRows` covers the fix. `unionWithPlanOfUnbufferedSavepointKeepsMovedRowsBesideOtherSink` is expected to fail.
+
+**Cost.** A shuffle, a stored row per key and branch, and delayed deletes. As whenever a savepoint gains a buffer, the writer starts without state, so that resumption does not check the table's UUID or the delete mode.
