@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.history.Retention;
 import io.lodestar.history.iceberg.IcebergWriter;
 import io.lodestar.history.iceberg.TableKind;
+import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.BaseSummary;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.TableStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -113,6 +115,17 @@ final class BaseEditor {
           }
         });
     writePages(edits, false);
+  }
+
+  /** Returns whether a page other than {@code repairedPageNames} is missing or damaged. */
+  boolean hasLostPage(Set<String> repairedPageNames) {
+    TableStore store = context.store();
+    return pages.entrySet().stream()
+        .filter(page -> !repairedPageNames.contains(page.getValue().name()))
+        .anyMatch(
+            page ->
+                DamagedObjects.readIfIntact(store, () -> store.readBasePage(parent, page.getKey()))
+                    .isEmpty());
   }
 
   /**

@@ -56,11 +56,16 @@ public record Commit(String headName, Head head) {
     if (relocates) {
       segments.rewriteManifests(_ -> true);
     }
-    if (relocates || parent.needsIcebergUpgrade()) {
-      bases.rewritePages(
-          update instanceof HistoryUpdate.RepairMetadata repair
-              ? repair.basesByPage().keySet()
-              : Set.of());
+    Set<String> repairedPageNames =
+        update instanceof HistoryUpdate.RepairMetadata repair
+            ? repair.basesByPage().keySet()
+            : Set.of();
+    // A page that cannot be repaired must not stop tiering.
+    boolean defersUpgrade =
+        !relocates && parent.needsIcebergUpgrade() && bases.hasLostPage(repairedPageNames);
+    boolean upgrades = parent.needsIcebergUpgrade() && !defersUpgrade;
+    if (relocates || upgrades) {
+      bases.rewritePages(repairedPageNames);
     }
     EpochHistory epochs = parent.epochs();
     String operation =
@@ -141,7 +146,7 @@ public record Commit(String headName, Head head) {
       // A stream would take an append for the table's first commit.
       operation = DataOperations.REPLACE;
     }
-    if (update instanceof HistoryUpdate.RepairMetadata && !parent.needsIcebergUpgrade()) {
+    if (update instanceof HistoryUpdate.RepairMetadata && !upgrades) {
       // Each table differs from an empty one, and so gets a new manifest list.
       previous =
           Head.createEmpty(table, 0)
@@ -150,12 +155,18 @@ public record Commit(String headName, Head head) {
                   new IcebergState(null, parent.snapshotTable().snapshots()),
                   new IcebergState(null, parent.basesTable().snapshots()));
     }
+    // The upgrade discards the earlier snapshots, so each commit before it needs its own.
+    Head snapshotParent = defersUpgrade ? Head.createEmpty(table, 0) : previous;
     Head head =
         draft.withIcebergTables(
             iceberg.writeTable(
                 TableKind.CHANGELOG, previous, draft, operation, context.nowMicros()),
-            iceberg.writeTable(TableKind.SNAPSHOT, previous, draft, operation, context.nowMicros()),
-            iceberg.writeTable(TableKind.BASES, previous, draft, operation, context.nowMicros()));
+            iceberg.writeTable(
+                TableKind.SNAPSHOT, snapshotParent, draft, operation, context.nowMicros()),
+            defersUpgrade
+                ? IcebergState.EMPTY
+                : iceberg.writeTable(
+                    TableKind.BASES, previous, draft, operation, context.nowMicros()));
     return new Commit(context.store().writeHead(head, names), head);
   }
 

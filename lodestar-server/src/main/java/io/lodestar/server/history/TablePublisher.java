@@ -166,7 +166,7 @@ final class TablePublisher {
     } else if (!state.getAcceptedFiles().isEmpty()
         || parent.head().sequence() == 0
         || parent.head().sequence() == damagedSequence
-        || parent.head().needsIcebergUpgrade()
+        || (parent.head().needsIcebergUpgrade() && !hasLostObjects())
         || !parent.head().table().equals(table)) {
       runStep(commitAcceptedFiles().thenCompose(_ -> commitQueuedUpdates(queue.size())));
     } else if (!queue.isEmpty()) {
