@@ -3,6 +3,12 @@ package io.lodestar.testkit.simulation.fault;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.stream.Change;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DiskRpcs.NodeReference;
 import io.lodestar.core.testing.ExpectedFailure;
@@ -14,9 +20,12 @@ import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +109,97 @@ class LogBehindHistoryScenarioTest {
         .isGreaterThanOrEqualTo(historyEndOffset);
   }
 
+  @Test
+  @ExpectedFailure(
+      bug = "new-replica-skips-history-check",
+      symptom = "the lookup on the new leader")
+  void newReplicaOfAConflictingBucketDoesNotServe() {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    Workload workload = Workload.createOnHealthyCluster(cluster, 1, 3);
+    // A log without changes has nothing to tier.
+    List<MemoryDisk> backups = copyDisks(cluster);
+    var scenario = new Scenario(cluster, workload);
+    scenario.stopLoad();
+    tierWritesAndRestoreDisks(scenario, backups);
+    SimulatedNode wiped = cluster.getNodes().getLast();
+    wiped.replaceDisk(new MemoryDisk());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.waitForStatusText(WARNING);
+    scenario.makeLeader(wiped);
+    scenario.runMillis(5000);
+
+    var lookup = addClient(scenario).lookup(Scenario.KEY);
+    CompletableFuture<WriteRecord> write = addClient(scenario).write(Scenario.addStock(0));
+    scenario.runMillis(5000);
+
+    assertThat(lookup).as("the lookup on the new leader").isNotDone();
+    assertThat(write).isNotDone();
+    scenario.waitForStatusText(WARNING);
+    acceptLoss(scenario);
+    assertThat(scenario.await(write).outcome()).isEqualTo(WriteRecord.Outcome.APPLIED);
+    assertThat(scenario.readStock(addClient(scenario))).isEqualTo(TIERED_WRITE_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "forced-epoch-accepts-diverged-position",
+      symptom = "the change after a discarded one.*expected: null")
+  void positionAfterADiscardedChangeIsRefused() {
+    Scenario scenario = createScenario(3);
+    long discardedOffset = divergeDuringBlobOutage(scenario);
+    acceptLoss(scenario);
+    scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+
+    assertThat(readChange(scenario, discardedOffset + 1))
+        .as("the change after a discarded one")
+        .isNull();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "forced-epoch-accepts-diverged-position",
+      symptom = "the change that conflicts with history.*expected: null")
+  void conflictingBucketStreamsNoChangeThatHistoryLacks() {
+    Scenario scenario = createScenario(3);
+    long conflictingOffset = divergeDuringBlobOutage(scenario);
+
+    assertThat(readChange(scenario, conflictingOffset))
+        .as("the change that conflicts with history")
+        .isNull();
+  }
+
+  /** Returns the offset of a write that history lacks, once the conflict is reported. */
+  private static long divergeDuringBlobOutage(Scenario scenario) {
+    tierWritesAndRestoreDisks(scenario);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    WriteRecord write = scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.waitForStatusText(WARNING);
+    return write.offset();
+  }
+
+  /** Resumes at {@code offset} of epoch 0. Returns null if the stream is refused or waits. */
+  private static @Nullable Change readChange(Scenario scenario, long offset) {
+    var position =
+        TablePosition.of(scenario.workload.getTable().uuid(), Map.of(0, offset), Map.of(0, 0));
+    var options = StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(position));
+    var opening = addClient(scenario).getTable().openStreamAsync(options);
+    scenario.runMillis(5000);
+    if (opening.state() != Future.State.SUCCESS) {
+      return null;
+    }
+    try {
+      return opening.join().nextChange(Duration.ZERO);
+    } catch (LodestarException e) {
+      return null;
+    }
+  }
+
+  private static List<MemoryDisk> copyDisks(SimulatedCluster cluster) {
+    return cluster.getNodes().stream().map(node -> node.getDisk().copy()).toList();
+  }
+
   private static Scenario createScenario(int nodeCount) {
     var cluster = new SimulatedCluster(new Simulation(1), nodeCount, Map.of());
     var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, nodeCount));
@@ -108,12 +208,17 @@ class LogBehindHistoryScenarioTest {
     return scenario;
   }
 
-  /** Returns the end of history. The nodes are down. */
+  @CanIgnoreReturnValue
   private static long tierWritesAndRestoreDisks(Scenario scenario) {
+    return tierWritesAndRestoreDisks(scenario, copyDisks(scenario.cluster));
+  }
+
+  /** Returns the end of history. The nodes are down. */
+  @CanIgnoreReturnValue
+  private static long tierWritesAndRestoreDisks(Scenario scenario, List<MemoryDisk> backups) {
     // Readers beyond the end of the backups would fail.
     scenario.workload.discardClients();
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
-    List<MemoryDisk> backups = nodes.stream().map(node -> node.getDisk().copy()).toList();
     for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
       scenario.await(addClient(scenario).write(Scenario.addStock(1)));
     }
