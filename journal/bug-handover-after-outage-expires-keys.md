@@ -14,4 +14,8 @@ Remembering an outage until a later entry was rejected: a restarted replica of a
 
 **Test.** `ExpiryScenarioTest.keyOutlastsOutageWhoseFirstLeaderNeverServes` fails without the fix.
 
-**Cost.** An idle bucket logs a small entry every 10 s until its keys have expired. An outage of 10 to 20 s, or an election while the last entry's timestamp is wrong, can also make keys stay up to twice as long.
+**Cost.** An idle bucket logs a small entry every 10 s until its keys have expired. An outage of 10 to 20 s can also make keys stay up to twice as long.
+
+**A regression.** The first version took a timestamp in the future for an outage, so after a wrong clock every election restarted the timeouts (seed 62005560 on de00f9b9).
+Such a timestamp now counts only on a replica that has known no leader since its start; `keysExpireOnTimeAfterFailoverWhileTimestampsAreAhead` fails without that.
+By reading, an outage is still missed if timestamps are ahead, the successor has just restarted, and the first leader never serves.

@@ -92,6 +92,9 @@ public final class Bucket implements StateMachine {
   /** When this replica last applied an entry, or started. */
   private long appliedNanos;
 
+  /** Whether this replica has led or followed since it started. */
+  private boolean hasKnownLeader;
+
   private boolean awaitingIndexSpace;
   private boolean closed;
 
@@ -437,6 +440,7 @@ public final class Bucket implements StateMachine {
   @Override
   public void onLeaderChanged(int leaderId) {
     if (hasRemoteLeader()) {
+      hasKnownLeader = true;
       electionQueue.onLeaderElected();
     }
   }
@@ -567,6 +571,7 @@ public final class Bucket implements StateMachine {
       epochStarter = null;
       leader = new BucketLeader(context, replica, state, rows, table, bucket);
       leader.startExpiry(getEntryAgeNanos());
+      hasKnownLeader = true;
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
       historyGuard.compareLog();
@@ -579,8 +584,9 @@ public final class Bucket implements StateMachine {
   /** The timestamp dates an entry that was replayed, and the monotonic clock survives a jump. */
   private long getEntryAgeNanos() {
     long ageMicros = context.clock().readTime().micros() - state.getPosition().timestampMicros();
+    // After a wrong clock, timestamps can stay ahead for weeks, and then date nothing.
     return Math.max(
-        TimeUnit.MICROSECONDS.toNanos(Math.abs(ageMicros)),
+        TimeUnit.MICROSECONDS.toNanos(hasKnownLeader ? ageMicros : Math.abs(ageMicros)),
         context.loop().getNanoTime() - appliedNanos);
   }
 

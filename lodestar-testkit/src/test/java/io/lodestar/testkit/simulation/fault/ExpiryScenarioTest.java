@@ -146,6 +146,22 @@ class ExpiryScenarioTest {
   }
 
   @Test
+  void keysExpireOnTimeAfterFailoverWhileTimestampsAreAhead() {
+    startCluster(3);
+    cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ofDays(30)));
+    runSeconds(10);
+    increment("sets the timestamp");
+    cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ZERO));
+    runSeconds(10);
+    WriteResult old = increment("old");
+    runSeconds(40);
+    cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow().kill();
+    runSeconds(30);
+
+    assertThat(increment("old")).isNotEqualTo(old);
+  }
+
+  @Test
   void writesOfIdleClientSurviveFailover() {
     startCluster(3);
     writeBurst(table, 1);
