@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 
@@ -83,24 +84,38 @@ final class JsonInputs {
     for (int index = pathIndex + 1; index < copy.tokens().size(); index++) {
       if (copy.getToken(index).getContent().equalsIgnoreCase("FORMAT")
           && copy.getToken(index - 1).isAnyOf("(", ",")) {
-        return copy.getToken(index + 1).getContent().matches("(?i)" + JSON_FORMAT);
+        return evaluateOption(copy, index).matches("(?i)" + JSON_FORMAT);
       }
     }
     String path = copy.getToken(pathIndex).getContent();
     if (copy.getToken(pathIndex).isAnyOf("(")) {
-      try (PreparedStatement query =
-          database
-              .getConnection()
-              .prepareStatement(
-                  "SELECT " + copy.getText(pathIndex, copy.findClosingToken(pathIndex) + 1))) {
-        ResultSet result = query.executeQuery();
-        result.next();
-        path = String.valueOf(result.getString(1));
-      }
+      path = evaluateExpression(copy.getText(pathIndex, copy.findClosingToken(pathIndex) + 1));
     } else if (copy.getToken(pathIndex + 1).isAnyOf(".")) {
       path = copy.getText(pathIndex, pathIndex + 3);
     }
     return path.matches("(?is).*\\.(" + JSON_FORMAT + ")(\\.gz|\\.zst)?");
+  }
+
+  /** The value is an expression or a bare word, which may have parentheses. */
+  private String evaluateOption(SqlText copy, int nameIndex) throws SQLException {
+    int endIndex = copy.findElementEnd(nameIndex);
+    List<Token> valueTokens =
+        copy.tokens().subList(nameIndex + 1, endIndex).stream()
+            .filter(token -> !token.isAnyOf("(", ")"))
+            .toList();
+    if (valueTokens.size() == 1) {
+      return valueTokens.getFirst().getContent();
+    }
+    String expression = copy.getText(nameIndex + 1, endIndex);
+    return canPrepare("SELECT " + expression) ? evaluateExpression(expression) : "";
+  }
+
+  private String evaluateExpression(String expression) throws SQLException {
+    try (PreparedStatement query =
+        database.getConnection().prepareStatement("SELECT " + expression)) {
+      ResultSet result = query.executeQuery();
+      return result.next() ? String.valueOf(result.getString(1)) : "";
+    }
   }
 
   /** Wraps each scan that declares a BLOB column, as in {@code columns = {code: 'BLOB'}}. */

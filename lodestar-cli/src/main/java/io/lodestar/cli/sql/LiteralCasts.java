@@ -5,6 +5,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +43,9 @@ final class LiteralCasts {
   private final SetMultimap<String, String> contentsByColumn = HashMultimap.create();
   private final SetMultimap<String, String> typesByColumn = HashMultimap.create();
 
+  /** The constants of columns with a cast that comes from either {@code date(x)} or a join. */
+  private final SetMultimap<String, String> contentsByDateColumn = HashMultimap.create();
+
   private LiteralCasts(SqlText statement) {
     this.statement = statement;
     hasAssignments = statement.findOuterToken("INSERT", "UPDATE", "MERGE") >= 0;
@@ -59,7 +64,8 @@ final class LiteralCasts {
     }
   }
 
-  static List<LiteralUse> findUses(SqlText statement, JsonNode plans) {
+  static List<LiteralUse> findUses(Connection connection, SqlText statement, JsonNode plans)
+      throws SQLException {
     var casts = new LiteralCasts(statement);
     casts.collectUses(plans, "", /* isCompared= */ false);
     casts.typesByColumn.forEach(
@@ -69,6 +75,15 @@ final class LiteralCasts {
                 .get(column)
                 .forEach(content -> casts.uses.add(new LiteralUse(NO_TOKEN, content, type))));
     ConstantLineage.visitComparedCasts(plans, casts::collectColumnUses);
+    if (!casts.contentsByDateColumn.isEmpty()) {
+      List<SqlText> sources = SqlDefinitions.findSources(connection, statement);
+      casts.contentsByDateColumn.forEach(
+          (column, content) -> {
+            if (sources.stream().anyMatch(source -> mayBeJoinColumn(source, column))) {
+              casts.uses.add(new LiteralUse(NO_TOKEN, content, "DATE"));
+            }
+          });
+    }
     return casts.uses;
   }
 
@@ -77,19 +92,17 @@ final class LiteralCasts {
     boolean isSubquery =
         cast.at("/child/alias").asText().equals("SUBQUERY")
             && statement.getToken(findTokenIndex(cast)).isAnyOf("(");
-    // The parser turns date(x) into a cast without a location too.
-    boolean isImplicit =
-        cast.path("query_location").canConvertToLong()
-            ? isSubquery || isImplicitCast(cast)
-            : !cast.at("/return_type/id").asText().equals("DATE")
-                || mayBeJoinColumn(cast.at("/child/alias").asText());
-    if (isImplicit) {
+    boolean hasLocation = cast.path("query_location").canConvertToLong();
+    if (!hasLocation && cast.at("/return_type/id").asText().equals("DATE")) {
+      // The parser turns date(x) into a cast without a location too.
+      contentsByDateColumn.putAll(cast.at("/child/alias").asText(), contents);
+    } else if (!hasLocation || isSubquery || isImplicitCast(cast)) {
       String type = formatType(cast.path("return_type"));
       contents.forEach(content -> uses.add(new LiteralUse(NO_TOKEN, content, type)));
     }
   }
 
-  private boolean mayBeJoinColumn(String column) {
+  private static boolean mayBeJoinColumn(SqlText statement, String column) {
     return statement.tokens().stream()
         .anyMatch(
             token ->

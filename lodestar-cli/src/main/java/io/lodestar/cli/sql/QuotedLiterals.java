@@ -70,7 +70,8 @@ final class QuotedLiterals {
       }
     }
     List<Integer> probeIndexes = findCandidates(probe);
-    Map<Integer, String> exactTexts = formatUses(probe, LiteralCasts.findUses(probe, plans));
+    Map<Integer, String> exactTexts =
+        formatUses(probe, LiteralCasts.findUses(database.getConnection(), probe, plans));
     // A plan has an expression of GROUP BY, or an aggregate, only once.
     for (List<Integer> group : groupRepetitions(probe, probeIndexes)) {
       group.stream()

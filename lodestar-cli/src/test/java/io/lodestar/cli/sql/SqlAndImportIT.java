@@ -391,6 +391,48 @@ class SqlAndImportIT {
     assertThat(runCommand("sql", query).expectExitCode(2).err()).contains("would be rounded");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE MACRO find_rows(x) AS TABLE FROM items JOIN (SELECT x AS due) USING (due); FROM find_rows('%s')",
+        "CREATE MACRO find_rows(x) AS TABLE FROM items NATURAL JOIN (SELECT x AS due); CREATE MACRO forward_rows(x) AS TABLE FROM FIND_ROWS(x); FROM forward_rows('%s')",
+        "CREATE MACRO count_rows(x) AS (SELECT count(*) FROM items JOIN (SELECT x AS due) USING (due)); SELECT count_rows('%s')",
+        "SET VARIABLE due = '2027-01-02'; CREATE VIEW matches AS FROM items JOIN (SELECT getvariable('due') AS due) USING (due); SET VARIABLE due = '%s'; FROM matches",
+        "SET VARIABLE due = '%s'; FROM query('FROM items JOIN (SELECT getvariable(''due'') AS due) USING (due)')"
+      })
+  void refusesToRoundAJoinColumnOfADefinition(String statements) {
+    String script = "CREATE TABLE items AS" + ONE_ROW + ";" + statements;
+    assertThat(runCommand("sql", script.formatted("2027-01-01 12:00")).expectExitCode(2).err())
+        .contains("would be rounded");
+    assertThat(runQuery(script.formatted("2027-01-01 00:00")).getLines()).hasSize(1);
+  }
+
+  @Test
+  void acceptsTheDateOfAMacroArgument() {
+    String script =
+        """
+        CREATE MACRO unused_rows(x) AS TABLE %1$s NATURAL JOIN (SELECT x AS due);
+        CREATE MACRO find_rows(x) AS TABLE %1$s, (SELECT x AS start) WHERE due = date(start);
+        FROM find_rows('2027-01-01 12:00')
+        """
+            .formatted(ONE_ROW);
+    assertThat(runQuery(script).getLines()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*stock")
+  @ValueSource(
+      strings = {
+        "CREATE MACRO find_rows(x) AS TABLE WITH p AS (SELECT x AS bound) %s, p WHERE stock = bound; FROM find_rows('1.5')",
+        "CREATE MACRO find_rows(x) AS TABLE %s JOIN (SELECT x AS start) ON due = start; FROM find_rows('2027-01-01 12:00')",
+        "FROM query($$%s JOIN (SELECT '2027-01-01 12:00' AS due) USING (due)$$)"
+      })
+  void roundsNoLiteralInATableMacroOrQueryString(String script) {
+    CliRun run = runCommand("sql", script.formatted(ONE_ROW));
+    assertThat(run.out()).withFailMessage("rounded comparison: %s", run.out()).isEmpty();
+    assertThat(run.err()).matches("(?s)|.*would be rounded.*");
+  }
+
   @Test
   void comparesTheLiteralsOfATupleExactly() {
     assertThat(runQuery(ONE_ROW + "WHERE (stock, note) = ('1.5', '1.50')").out()).isEmpty();
@@ -525,6 +567,9 @@ class SqlAndImportIT {
         "CREATE TABLE saved (id INT, code BLOB); COPY saved FROM '%s'; FROM saved",
         "BEGIN; CREATE TABLE saved (id INT, code BLOB, twice AS (2 * id)); COPY saved FROM '%1$s'; DELETE FROM saved; COPY saved (code, id) FROM '%1$s' (FORMAT json); SELECT id, code FROM saved",
         "CREATE TABLE saved (id INT, code BLOB); SET VARIABLE path = '%s'; COPY saved FROM (getvariable('path')); FROM saved",
+        "CREATE TABLE saved (id INT, code BLOB); SET VARIABLE file_format = 'json'; COPY saved FROM '%s' (FORMAT getvariable('file_format')); FROM saved",
+        "CREATE TABLE saved (id INT, code BLOB); COPY saved FROM '%s' (FORMAT ('json'), ARRAY false); FROM saved",
+        "BEGIN; CREATE TABLE saved (id INT, code BLOB); COPY saved FROM '%s' (FORMAT (json)); FROM saved",
         "FROM read_json('%s', columns = {id: 'INT', 'code': 'BLOB'}) AS saved"
       })
   void readsBytesThatItExportedToJson(String script) {
@@ -569,6 +614,23 @@ class SqlAndImportIT {
                 "CREATE TABLE saved AS %1$s; %2$s; FROM saved EXCEPT %1$s"
                     .formatted(BYTE_ROWS, script.formatted(output)))
             .getField("id");
+    assertThat(ids).withFailMessage("changed rows: %s", ids).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .1.")
+  @ValueSource(strings = {"[code]", "{'code': code}"})
+  void keepsNestedBytesThroughJson(String expression, @TempDir Path output) {
+    String script =
+        """
+        CREATE TABLE original AS SELECT 1 AS id, %1$s AS nested FROM (SELECT from_hex('4100FF') AS code);
+        COPY original TO '%2$s';
+        CREATE TABLE saved AS FROM original LIMIT 0;
+        COPY saved FROM '%2$s';
+        SELECT id FROM (FROM original EXCEPT FROM saved)
+        """
+            .formatted(expression, output.resolve("nested.json"));
+    List<String> ids = runQuery(script).getField("id");
     assertThat(ids).withFailMessage("changed rows: %s", ids).isEmpty();
   }
 
