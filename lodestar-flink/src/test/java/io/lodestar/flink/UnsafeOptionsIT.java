@@ -706,6 +706,34 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsAll(ids);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "timed_changes WHERE COALESCE(TO_TIMESTAMP_LTZ(sku, 0), changed_at) > NOW()",
+        "timed_changes WHERE LEAST(TO_TIMESTAMP_LTZ(sku, 0), changed_at + INTERVAL '1' DAY) > NOW()",
+        "expiring_changes /*+ OPTIONS('scan.watermark-pushdown' = 'false') */ WHERE expires_at > NOW()"
+      })
+  void statementSetDeletesRowThatExpiredDespiteMetadataInItsFilter(String filteredTable) {
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+                .formatted(
+                    formatInsert("SELECT id, sku FROM " + filteredTable),
+                    formatInsert(
+                        "SELECT id, sku FROM orders WHERE TO_TIMESTAMP_LTZ(sku, 0) <= NOW()")),
+            Map.of("parallelism.default", "1"));
+    waitForSinkRow(1);
+    int expirySecond = Math.toIntExact(Instant.now().getEpochSecond() + 2);
+    orders.upsertRow(createRow(2, expirySecond));
+    waitForSinkRow(2);
+    Polling.waitUntil(
+        "the order has expired", TIMEOUT, () -> expirySecond < Instant.now().getEpochSecond());
+
+    orders.deleteRow(Row.of("id", 2));
+
+    assertThat(drainJob(job)).containsOnly(FIRST_ROW, LAST_ROW);
+  }
+
   /** With the hint, Flink does not merge the sinks. */
   @ParameterizedTest
   @ValueSource(strings = {"", "/*+ OPTIONS('sink.rollback' = 'true') */"})
@@ -790,6 +818,10 @@ class UnsafeOptionsIT {
     environment.executeSql(
         declaration.formatted(
             "timed_changes (changed_at TIMESTAMP_LTZ(3) METADATA FROM 'timestamp' VIRTUAL, WATERMARK FOR changed_at AS changed_at)",
+            ordersName));
+    environment.executeSql(
+        declaration.formatted(
+            "expiring_changes (changed_at TIMESTAMP_LTZ(3) METADATA FROM 'timestamp' VIRTUAL, expires_at AS COALESCE(TO_TIMESTAMP_LTZ(sku, 0), changed_at), WATERMARK FOR expires_at AS expires_at)",
             ordersName));
     environment.executeSql(
         "CREATE TEMPORARY TABLE reordered_sink (sku INT, id INT, PRIMARY KEY (id) NOT ENFORCED) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')"

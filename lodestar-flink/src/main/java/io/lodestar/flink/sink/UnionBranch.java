@@ -9,6 +9,7 @@ import io.lodestar.flink.plan.TrackedColumns;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.api.dag.Transformation;
@@ -25,6 +26,7 @@ import org.apache.flink.api.dag.Transformation;
  */
 record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<String> expressions)
     implements Serializable {
+  private static final Pattern SELECTING_CALL = Pattern.compile("\\b(COALESCE|LEAST)\\(");
 
   static UnionBranch analyzeBranch(Transformation<?> lastNode, boolean isUpsert) {
     return new UnionBranch(
@@ -84,7 +86,8 @@ record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<
 
   /**
    * The source fails unless a condition on metadata is a lower bound, which the retraction of a row
-   * passes if the row has.
+   * passes if the row has. That does not hold for a bound on the time if another value can replace
+   * the metadata.
    */
   private static boolean isUnstableFilter(String filter, Transformation<?> input) {
     TrackedColumns unstableColumns = StableColumnEqualiser.findUnstableColumns(input);
@@ -94,6 +97,28 @@ record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<
     return OperatorDescription.splitOutsideBrackets(filter.replaceFirst("^\\(", ""), " AND ")
         .stream()
         .filter(UpstreamGraph::hasNondeterministicCall)
-        .anyMatch(term -> term.contains(" OR ") || !unstableColumns.isReferencedBy(term));
+        .anyMatch(
+            term ->
+                term.contains(" OR ")
+                    || !unstableColumns.isReferencedBy(term)
+                    || canReplaceMetadata(term, input)
+                    || input.getTransitivePredecessors().stream()
+                        .anyMatch(UnionBranch::selectsReplacedMetadata));
+  }
+
+  private static boolean selectsReplacedMetadata(Transformation<?> node) {
+    String columns =
+        OperatorDescription.parse(String.valueOf(node.getDescription())).getAttribute("select");
+    return node.getInputs().stream().anyMatch(input -> canReplaceMetadata(columns, input));
+  }
+
+  /** Returns whether a call in {@code expression} can prefer an older value to the metadata. */
+  private static boolean canReplaceMetadata(String expression, Transformation<?> input) {
+    return SELECTING_CALL
+        .matcher(expression)
+        .results()
+        .map(match -> expression.substring(match.start()))
+        .map(suffix -> OperatorDescription.splitOutsideBrackets(suffix, " ").get(0))
+        .anyMatch(call -> StableColumnEqualiser.findUnstableColumns(input).isReferencedBy(call));
   }
 }

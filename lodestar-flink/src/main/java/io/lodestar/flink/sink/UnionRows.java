@@ -72,6 +72,8 @@ record UnionRows(
               index ->
                   isUpsert
                       || !retractsUnseenRows
+                      // An edited statement retracts other values than it has stored.
+                      || (branch != null && !branchesById.containsKey(rows.get(index).f0))
                       || countDifferences.applyAsInt(rows.get(index)) == 0)
           .min(
               Comparator.comparing((Integer index) -> rows.get(index).f0 != branchId)

@@ -1,0 +1,103 @@
+package io.lodestar.flink.sink;
+
+import static org.apache.flink.types.RowKind.DELETE;
+import static org.apache.flink.types.RowKind.INSERT;
+import static org.apache.flink.types.RowKind.UPDATE_AFTER;
+import static org.apache.flink.types.RowKind.UPDATE_BEFORE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableList;
+import io.lodestar.core.testing.ExpectedFailure;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.java.tuple.Tuple2;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.IntType;
+import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.types.RowKind;
+import org.junit.jupiter.api.Test;
+
+/** The jobs start without a snapshot. An edit gives a statement another branch id. */
+class UnionRowsTest {
+  private static final long ORIGINAL_ID = 1;
+  private static final long EDITED_ID = 2;
+  private static final long OTHER_ID = 3;
+
+  private final UnionRows originalJob = createUnionRows(ORIGINAL_ID);
+  private final UnionRows editedJob = createUnionRows(EDITED_ID);
+  private final InMemoryState state = new InMemoryState();
+
+  @Test
+  void editedStatementDeletesRowOfItsFormerExpression() throws IOException {
+    applyChange(originalJob, ORIGINAL_ID, INSERT, 5);
+
+    assertThat(applyChange(editedJob, EDITED_ID, DELETE, 10).getRowKind()).isEqualTo(DELETE);
+  }
+
+  @Test
+  void rowOfFormerExpressionDoesNotReturnAfterMoveAndDelete() throws IOException {
+    applyChange(originalJob, ORIGINAL_ID, INSERT, 5);
+    applyChange(editedJob, OTHER_ID, UPDATE_AFTER, 40);
+
+    assertThat(applyChange(editedJob, EDITED_ID, UPDATE_BEFORE, 10))
+        .isEqualTo(GenericRowData.ofKind(UPDATE_AFTER, 40));
+    assertThat(applyChange(editedJob, OTHER_ID, DELETE, 40).getRowKind()).isEqualTo(DELETE);
+  }
+
+  @Test
+  void retractionOfUnseenRowKeepsRowsOfCurrentStatements() throws IOException {
+    applyChange(editedJob, EDITED_ID, INSERT, 5);
+
+    assertThat(applyChange(editedJob, OTHER_ID, DELETE, 5).getRowKind()).isEqualTo(INSERT);
+    assertThat(applyChange(editedJob, EDITED_ID, DELETE, 6).getRowKind()).isEqualTo(INSERT);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-unseen-retraction-deletes-edited-row",
+      symptom = "the edited statement's row.*but was: DELETE")
+  void retractionOfUnseenRowKeepsRowOfOtherEditedStatement() throws IOException {
+    applyChange(originalJob, ORIGINAL_ID, INSERT, 5);
+
+    assertThat(applyChange(editedJob, OTHER_ID, DELETE, 40).getRowKind())
+        .as("the edited statement's row")
+        .isEqualTo(INSERT);
+  }
+
+  private RowData applyChange(UnionRows job, long branchId, RowKind kind, int value)
+      throws IOException {
+    return job.applyChange(state, new StreamRecord<>(GenericRowData.ofKind(kind, value), branchId));
+  }
+
+  private static UnionRows createUnionRows(long firstBranchId) {
+    return new UnionRows(
+        new FieldProjection(RowType.of(new IntType()), new int[] {0}),
+        true,
+        Stream.of(firstBranchId, OTHER_ID)
+            .map(id -> new UnionBranch(id, false, false, ImmutableList.of()))
+            .toList());
+  }
+
+  private static final class InMemoryState implements ValueState<List<Tuple2<Long, RowData>>> {
+    private List<Tuple2<Long, RowData>> rows = List.of();
+
+    @Override
+    public List<Tuple2<Long, RowData>> value() {
+      return rows;
+    }
+
+    @Override
+    public void update(List<Tuple2<Long, RowData>> value) {
+      rows = value;
+    }
+
+    @Override
+    public void clear() {
+      rows = List.of();
+    }
+  }
+}
