@@ -10,6 +10,12 @@ Status: open.
 
 **What remains.** Other expressions, whose values need not have the order of the changes. A query without the source's key, in which equal rows can come from different source rows. Materializer strategies other than `LEGACY`, for lack of time.
 
+An independent tester (a model) of the Flink fixes found three more cases, in which `ColumnOrigin` does not trace the columns. No row was missing or extra.
+
+- A cast of the key. If one sink column needs an implicit cast, the planner casts every column (169 to 182 of 360 rows outdated).
+- A source with a `WATERMARK` clause, which adds an operator (171 to 185 rows).
+- Mini-batches (1 and 4 rows). By reading, their operator is the cause.
+
 **Other attempts.** Matching only rows with a lower offset than the retraction was rejected by reading: with three versions in flight, it leaves a row that no retraction matches, so a deleted key would stay.
 Removing the version with the least offset in every query was rejected likewise: it is wrong if a join's match changes to a row with a lower offset.
 
