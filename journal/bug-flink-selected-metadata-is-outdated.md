@@ -8,7 +8,7 @@ Status: open.
 
 **Partial fix.** `SinkUpsertMaterializerWithMaxima` gives an arriving row the greatest metadata among the stored versions that it equals otherwise. The last of them stays until the key's final retraction. It applies if the query selects the metadata itself or a cast of it, and the key of the same source row (`ColumnOrigin`).
 
-**What remains.** Other expressions, whose values need not have the order of the changes. A query without the source's key, in which equal rows can come from different source rows. Materializer strategies other than `LEGACY`, for lack of time.
+**What remains.** A key that is cast to another kind of type, such as `INT` to `DECIMAL`. Other expressions, whose values need not have the order of the changes. A query without the source's key, in which equal rows can come from different source rows. Materializer strategies other than `LEGACY`, for lack of time.
 
 An independent tester (a model) of the Flink fixes found three more cases, in which `ColumnOrigin` does not trace the columns. No row was missing or extra.
 

@@ -8,7 +8,7 @@ Status: open.
 
 **Partial fix.** If it is the job's only sink, it gets the buffer, while the planner still sees `none`. Each change replaces its branch's row, because the planner may have dropped retractions. The operator name `UpsertInput` selects that plan again for later savepoints.
 
-**What remains.** A job with another sink, and a bounded query that retracts its own rows.
+**What remains.** A job with another sink, a bounded query that retracts its own rows, and statements with a lookup join, a temporal join or a filter on the time, in which the buffer [would keep deleted rows](bug-flink-upsert-union-buffer-keeps-deleted-rows.md).
 
 **Other attempts.** All were rejected by reading.
 

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -465,17 +466,32 @@ class SinkRecoveryIT {
 
   @Test
   void reorderedChangesLeaveTheNewestOffset() {
-    checkReorderedChanges("change_offset");
+    checkReorderedChanges("change_offset", "");
+  }
+
+  @Test
+  void reorderedChangesWithWatermarkLeaveTheNewestOffset() {
+    checkReorderedChanges(
+        "change_offset",
+        ", event_time AS TO_TIMESTAMP_LTZ(amount, 0), WATERMARK FOR event_time AS event_time");
+  }
+
+  @Test
+  void reorderedChangesWithWidenedKeyLeaveTheNewestOffset() {
+    sink += "_wide";
+    cluster.createTable(sink, "id BIGINT, amount INT", "id");
+
+    checkReorderedChanges("change_offset", "");
   }
 
   @Test
   @ExpectedFailure(bug = "flink-selected-metadata-is-outdated", symptom = "the selected offset")
   void reorderedChangesLeaveTheExpressionOfTheNewestOffset() {
-    checkReorderedChanges("MOD(change_offset, 10)");
+    checkReorderedChanges("MOD(change_offset, 10)", "");
   }
 
   /** The paused branch delivers the order's first version, and its retraction, after the second. */
-  private void checkReorderedChanges(String offsetExpression) {
+  private void checkReorderedChanges(String offsetExpression, String extraColumns) {
     orders.upsertRow(createRow(0, 1));
     orders.upsertRow(createRow(0, 7));
     TableEnvironment environment =
@@ -483,8 +499,8 @@ class SinkRecoveryIT {
             flink.getSettings(Map.of("pipeline.operator-chaining.enabled", "false")));
     environment.createTemporarySystemFunction("pause_value", PauseValue.class);
     environment.executeSql(
-        "CREATE TEMPORARY TABLE changes (change_offset BIGINT METADATA FROM 'offset' VIRTUAL) WITH ('table' = '%1$s', 'scan.startup.mode' = 'earliest') LIKE %1$s"
-            .formatted(orders.getInfo().name()));
+        "CREATE TEMPORARY TABLE changes (change_offset BIGINT METADATA FROM 'offset' VIRTUAL%2$s) WITH ('table' = '%1$s', 'scan.startup.mode' = 'earliest') LIKE %1$s"
+            .formatted(orders.getInfo().name(), extraColumns));
     String select = " SELECT id, CAST(" + offsetExpression + " AS INT) FROM changes WHERE ";
     JobID job =
         FlinkCluster.submitJob(
@@ -495,12 +511,20 @@ class SinkRecoveryIT {
                 + "pause_value(amount) < 5 UNION ALL"
                 + select
                 + "amount >= 5 ON CONFLICT DO DEDUPLICATE");
-    cluster.waitForRows(sink, Set.of(createRow(0, 1)));
+    Polling.waitUntil(
+        "the sink has the second version",
+        Duration.ofMinutes(2),
+        () ->
+            cluster.scanRows(sink).stream()
+                .anyMatch(row -> Objects.equals(row.getValue("amount"), 1)));
 
     pauseEnd.complete(true);
     flink.stopWithSavepoint(job, true);
 
-    assertThat(cluster.scanRows(sink)).as("the selected offset").containsOnly(createRow(0, 1));
+    assertThat(cluster.scanRows(sink))
+        .as("the selected offset")
+        .extracting(row -> row.getValue("amount"))
+        .containsExactly(1);
   }
 
   /** Without the description of a Top-N, the first job has the plan of earlier releases. */

@@ -552,6 +552,43 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).containsAll(movedRows).hasSize(ids.size() + 1);
   }
 
+  /** The planner drops the retraction of an update before a lookup join. */
+  @Test
+  void unionOfLookupsWithPlanOfUnbufferedSavepointDeletesMovedRow() {
+    String insert =
+        formatInsert(
+            "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, p.sku"
+                + LOOKUP_JOIN
+                + " WHERE p.sku ");
+    products.upsertRow(createRow(2, 2));
+    products.upsertRow(createRow(7, 7));
+    JobID job =
+        submitWithUnbufferedPlan(
+            "EXECUTE STATEMENT SET BEGIN %1$s < 5; %1$s >= 5; END".formatted(insert), Map.of());
+    for (int sku : List.of(2, 7)) {
+      orders.upsertRow(createRow(1, sku));
+      cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, sku)));
+    }
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+  }
+
+  @Test
+  void unionWithPlanOfUnbufferedSavepointDeletesExpiredRow() {
+    String time = "TO_TIMESTAMP_LTZ(sku, 0)";
+    JobID job =
+        submitWithUnbufferedPlan(
+            formatUnbufferedUnion(time + " > NOW()", time + " <= NOW()", ""), Map.of());
+    orders.upsertRow(createRow(3, 3));
+    waitForSinkRow(3);
+
+    deleteOrderAfterExpiry(2);
+
+    assertThat(drainJob(job)).containsOnly(FIRST_ROW, createRow(3, 3), LAST_ROW);
+  }
+
   /** Without a buffer timeout, the writer gets all changes of one branch before the other's. */
   @Test
   @ExpectedFailure(
@@ -723,13 +760,8 @@ class UnsafeOptionsIT {
                         "SELECT id, sku FROM orders WHERE TO_TIMESTAMP_LTZ(sku, 0) <= NOW()")),
             Map.of("parallelism.default", "1"));
     waitForSinkRow(1);
-    int expirySecond = Math.toIntExact(Instant.now().getEpochSecond() + 2);
-    orders.upsertRow(createRow(2, expirySecond));
-    waitForSinkRow(2);
-    Polling.waitUntil(
-        "the order has expired", TIMEOUT, () -> expirySecond < Instant.now().getEpochSecond());
 
-    orders.deleteRow(Row.of("id", 2));
+    deleteOrderAfterExpiry(2);
 
     assertThat(drainJob(job)).containsOnly(FIRST_ROW, LAST_ROW);
   }
@@ -840,6 +872,18 @@ class UnsafeOptionsIT {
                 || sink.lookupRow(Row.of("id", LAST_ROW.getValue("id"))).isPresent());
     flink.stopWithSavepoint(job, true);
     return cluster.scanRows(sink.getInfo().name());
+  }
+
+  /**
+   * Writes an order whose {@code sku} is its expiry in epoch seconds, and deletes it after that.
+   */
+  private void deleteOrderAfterExpiry(int id) {
+    int expirySecond = Math.toIntExact(Instant.now().getEpochSecond() + 2);
+    orders.upsertRow(createRow(id, expirySecond));
+    waitForSinkRow(id);
+    Polling.waitUntil(
+        "the order has expired", TIMEOUT, () -> expirySecond < Instant.now().getEpochSecond());
+    orders.deleteRow(Row.of("id", id));
   }
 
   private void waitForSinkRow(int id) {

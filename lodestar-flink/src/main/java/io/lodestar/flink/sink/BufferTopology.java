@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import io.lodestar.flink.TableBinding;
+import io.lodestar.flink.plan.OperatorDescription;
 import io.lodestar.flink.source.Savepoints;
 import java.time.Duration;
 import java.util.List;
@@ -109,10 +110,21 @@ final class BufferTopology {
     return input.tracksUnionRows()
         && !runsAsBatch(environment)
         && !input.holdsFinalResult()
+        && !canMoveRowWithoutRetraction(input.rows().getTransformation())
         && environment.getTransformations().stream()
                 .filter(node -> !predecessors.contains(node))
                 .count()
             == 1;
+  }
+
+  /**
+   * Returns whether a row can leave a branch that emits no retraction, and so stay in the buffer.
+   */
+  private static boolean canMoveRowWithoutRetraction(Transformation<?> union) {
+    return UnionBranch.analyzeBranch(union, true).isUnstable()
+        || union.getTransitivePredecessors().stream()
+            .map(node -> OperatorDescription.parse(String.valueOf(node.getDescription())))
+            .anyMatch(description -> description.kind().equals("TemporalJoin"));
   }
 
   /** The planner may have dropped a branch's retractions, so each change replaces its row. */

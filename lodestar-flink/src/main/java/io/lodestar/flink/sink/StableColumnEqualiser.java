@@ -126,10 +126,7 @@ final class StableColumnEqualiser extends GeneratedRecordEqualiser {
       return TrackedColumns.of(
           names, index -> inputs.get(0).indexes().contains(index) || rightIndexes.contains(index));
     }
-    boolean keepsColumns =
-        UpstreamGraph.forwardsRows(node)
-            || kind.endsWith("Assigner")
-            || node.getName().equals("Watermarks");
+    boolean keepsColumns = UpstreamGraph.keepsColumns(node);
     return TrackedColumns.of(
         names,
         index ->

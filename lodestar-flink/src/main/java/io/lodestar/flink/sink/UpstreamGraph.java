@@ -1,6 +1,7 @@
 package io.lodestar.flink.sink;
 
 import io.lodestar.flink.AssignerPlaceholder;
+import io.lodestar.flink.plan.OperatorDescription;
 import io.lodestar.flink.source.LodestarSource;
 import java.util.Arrays;
 import java.util.List;
@@ -221,6 +222,15 @@ final class UpstreamGraph {
     return FORWARDING_OPERATORS.contains(name)
         || name.startsWith("SinkUpsertMaterializer")
         || name.equals(StableKeyMaterializer.class.getSimpleName());
+  }
+
+  /** Also accepts the operators that only add watermarks. */
+  static boolean keepsColumns(Transformation<?> node) {
+    return forwardsRows(node)
+        || OperatorDescription.parse(String.valueOf(node.getDescription()))
+            .kind()
+            .endsWith("Assigner")
+        || node.getName().equals("Watermarks");
   }
 
   static boolean hasNondeterministicCall(String expression) {
