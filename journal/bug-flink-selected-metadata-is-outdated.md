@@ -8,13 +8,9 @@ Status: open.
 
 **Partial fix.** `SinkUpsertMaterializerWithMaxima` gives an arriving row the greatest metadata among the stored versions that it equals otherwise. The last of them stays until the key's final retraction. It applies if the query selects the metadata itself or a cast of it, and the key of the same source row (`ColumnOrigin`).
 
-**What remains.** A key that is cast to another kind of type, such as `INT` to `DECIMAL`. Other expressions, whose values need not have the order of the changes. A query without the source's key, in which equal rows can come from different source rows. Materializer strategies other than `LEGACY`, for lack of time.
+**What remains.** A key that is cast to a narrower type or another kind of type, such as `INT` to `DECIMAL`. Other expressions, whose values need not have the order of the changes. A query without the source's key, in which equal rows can come from different source rows. Materializer strategies other than `LEGACY`, for lack of time.
 
-An independent tester (a model) of the Flink fixes found three more cases, in which `ColumnOrigin` does not trace the columns. No row was missing or extra.
-
-- A cast of the key. If one sink column needs an implicit cast, the planner casts every column (169 to 182 of 360 rows outdated).
-- A source with a `WATERMARK` clause, which adds an operator (171 to 185 rows).
-- Mini-batches (1 and 4 rows). By reading, their operator is the cause.
+Watermarks, mini-batches and implicit casts were [fixed separately](bug-flink-newest-offset-fix-misses-documented-queries.md).
 
 **Other attempts.** Matching only rows with a lower offset than the retraction was rejected by reading: with three versions in flight, it leaves a row that no retraction matches, so a deleted key would stay.
 Removing the version with the least offset in every query was rejected likewise: it is wrong if a join's match changes to a row with a lower offset.
