@@ -79,7 +79,8 @@ public final class HistoryGuard {
 
   /** Returns whether {@link #reportHistory} is needed even without untiered changes. */
   public boolean needsReport() {
-    return (isReopened && history == null) || hasConflict();
+    // A new replica may have copied a log that conflicts with history.
+    return history == null || hasConflict();
   }
 
   /** Returns whether the log is known to have the last change of history. */

@@ -110,9 +110,6 @@ class LogBehindHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "new-replica-skips-history-check",
-      symptom = "the lookup on the new leader")
   void newReplicaOfAConflictingBucketDoesNotServe() {
     var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
     Workload workload = Workload.createOnHealthyCluster(cluster, 1, 3);
