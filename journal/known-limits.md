@@ -112,4 +112,4 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | No advice for a sole replica after its disk was replaced | [Fixed](bug-lost-sole-replica-has-no-advice.md) |
 | A bucket's epoch start may differ from history's | No bug, by reading: each is either the end of a log that was proven complete or an end of history, so each is at or below the true common end. The lower one only refuses more positions. |
 | A table that is created during a disk's replacement must be created again | Not reproduced in the simulator; [only a node that stops as the table is placed](bug-unreported-bucket-restarts-empty.md) has that effect |
-| Simulator seed 8810129 times out | It fails before its first fault, on a healthy cluster: no index reaches the 2 MiB that `SmallDisks` waits for within 2 minutes. The reason was not investigated |
+| Simulator seeds 8810129 and 62008530 time out before their first fault | The setup was wrong: no index reached the 2 MiB that `SmallDisks` waits for. Such a run now continues with more keys; runs that reach it within 110 s are unchanged. |

@@ -240,8 +240,17 @@ class StatusPageIT {
       assertThat(readText("#lag .values")).matches("worst bucket [1-9]\\d* s");
       assertThat(readField("Named readers")).isEqualTo("–");
 
-      cluster.processes.killNode(3);
-      cluster.processes.startNode(3);
+      // With the blob store, the restarted node may learn a lower bound, which must not be lower.
+      restartNodeOfPage(cluster, 3);
+      assertThat(readField("History lag"))
+          .satisfiesAnyOf(
+              text -> assertThat(text).isEqualTo("unknown"),
+              text ->
+                  assertThat(Integer.parseInt(text.replaceAll("^at least | s$", "")))
+                      .isGreaterThan(earlierLagSeconds + 2));
+
+      cluster.processes.stopBlobStore();
+      restartNodeOfPage(cluster, 3);
       waitUntil(
           "the restarted node does not know the lag",
           () -> readField("History lag").equals("unknown"));
@@ -355,6 +364,13 @@ class StatusPageIT {
   }
 
   /** Returns the first table's history lag, or -1 if it is not known exactly. */
+  private void restartNodeOfPage(ClusterFixture cluster, int nodeId) {
+    cluster.processes.killNode(nodeId);
+    waitUntil("the page is outdated", () -> countElements("main.outdated") == 1);
+    cluster.processes.startNode(nodeId);
+    waitUntil("the page is current", () -> countElements("main.outdated") == 0);
+  }
+
   private int readLagSeconds() {
     String text = readField("History lag");
     return text.matches("\\d+ s") ? Integer.parseInt(text.replace(" s", "")) : -1;

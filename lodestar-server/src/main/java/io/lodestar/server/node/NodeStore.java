@@ -75,6 +75,8 @@ final class NodeStore {
   /** Returns null for a new data directory. */
   @Nullable Identity readIdentity() throws IOException {
     disk.createDirectories(directory);
+    // A killed process may have renamed a file without a sync, and this start relies on it.
+    disk.syncDirectory(directory);
     hasEverLostData = disk.exists(dataLossFile);
     List<byte[]> records = readRecords(identityFile);
     if (!records.isEmpty()) {

@@ -42,6 +42,27 @@ class NodeStoreTest {
   }
 
   @Test
+  void identityThatWasReadSurvivesPowerLoss() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      var killedDisk = new MemoryDisk();
+      var store = new NodeStore(killedDisk, DIRECTORY);
+      store.readIdentity();
+      store.writeIdentity(IDENTITY);
+      Path identityFile = DIRECTORY.resolve("identity");
+      Path temporaryFile = DIRECTORY.resolve("identity.tmp");
+      killedDisk.renameFile(identityFile, temporaryFile);
+      killedDisk.syncDirectory(DIRECTORY);
+      // The process is killed between this rename and its sync.
+      killedDisk.renameFile(temporaryFile, identityFile);
+      assertThat(new NodeStore(killedDisk, DIRECTORY).readIdentity()).isEqualTo(IDENTITY);
+
+      killedDisk.losePower(new SplittableRandom(seed));
+
+      assertThat(new NodeStore(killedDisk, DIRECTORY).readIdentity()).isEqualTo(IDENTITY);
+    }
+  }
+
+  @Test
   void ignoresTornTailAndWritesPastIt() throws IOException {
     var store = new NodeStore(disk, DIRECTORY);
     store.readIdentity();

@@ -8,6 +8,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +33,20 @@ final class SmallDisks {
     SplittableRandom random = simulation.getRandom();
     var shape = new RandomLoad.Shape(3, random.nextInt(100, 400), 12_000, Duration.ofMillis(30));
     var load = new RandomLoad(simulation, workload, shape);
+    BooleanSupplier hasLargeIndex =
+        () -> cluster.getNodes().stream().anyMatch(node -> getIndexBytes(node) > MIN_INDEX_BYTES);
+    long deadlineNanos = simulation.getNanoTime() + Duration.ofSeconds(110).toNanos();
     cluster.pollUntil(
-        "an index is too large to merge",
-        () -> cluster.getNodes().stream().anyMatch(node -> getIndexBytes(node) > MIN_INDEX_BYTES));
+        "the index has grown",
+        () -> hasLargeIndex.getAsBoolean() || simulation.getNanoTime() > deadlineNanos);
+    if (!hasLargeIndex.getAsBoolean()) {
+      // The rows of few shops, spread over many nodes, never reach that size.
+      load.stop();
+      load =
+          new RandomLoad(
+              simulation, workload, new RandomLoad.Shape(3, 1000, 12_000, Duration.ofMillis(30)));
+      cluster.pollUntil("an index is too large to merge", hasLargeIndex);
+    }
     for (SimulatedNode node : cluster.getNodes()) {
       long freeBytes = MIN_FREE_BYTES + random.nextInt(MIN_INDEX_BYTES);
       logger.info("Leaving {} free bytes on {}", freeBytes, node);
