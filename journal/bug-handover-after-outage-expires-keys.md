@@ -18,4 +18,4 @@ Remembering an outage until a later entry was rejected: a restarted replica of a
 
 **A regression.** The first version took a timestamp in the future for an outage, so after a wrong clock every election restarted the timeouts (seeds 62005560 and 62010259 on de00f9b9).
 Such a timestamp now counts only on a replica that has known no leader since its start; `keysExpireOnTimeAfterFailoverWhileTimestampsAreAhead` fails without that.
-By reading, an outage is still missed if timestamps are ahead, the successor has just restarted, and the first leader never serves.
+One case [remains](bug-future-timestamps-hide-outage.md).

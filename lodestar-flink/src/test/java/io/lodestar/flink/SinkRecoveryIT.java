@@ -522,6 +522,9 @@ class SinkRecoveryIT {
     flink.stopWithSavepoint(job, true);
 
     assertThat(cluster.scanRows(sink))
+        .extracting(row -> String.valueOf(row.getValue("id")))
+        .containsExactly("0");
+    assertThat(cluster.scanRows(sink))
         .as("the selected offset")
         .extracting(row -> row.getValue("amount"))
         .containsExactly(1);

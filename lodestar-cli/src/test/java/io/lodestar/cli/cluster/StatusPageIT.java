@@ -6,6 +6,7 @@ import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.sun.security.auth.module.UnixSystem;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.Row;
@@ -227,6 +228,7 @@ class StatusPageIT {
     var spec = ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "1h");
     try (var cluster = new ClusterFixture(directory.resolve("cluster"), spec)) {
       Table table = cluster.client.createTable(createSpec("stock", 3));
+      Stopwatch sinceWrite = Stopwatch.createStarted();
       writeRows(table, 1);
       openPage(cluster, 3);
       waitUntil("history lags", () -> readLagSeconds() >= 2);
@@ -240,14 +242,13 @@ class StatusPageIT {
       assertThat(readText("#lag .values")).matches("worst bucket [1-9]\\d* s");
       assertThat(readField("Named readers")).isEqualTo("–");
 
-      // With the blob store, the restarted node may learn a lower bound, which must not be lower.
+      // With the blob store, the restarted node learns a lower bound.
       restartNodeOfPage(cluster, 3);
-      assertThat(readField("History lag"))
-          .satisfiesAnyOf(
-              text -> assertThat(text).isEqualTo("unknown"),
-              text ->
-                  assertThat(Integer.parseInt(text.replaceAll("^at least | s$", "")))
-                      .isGreaterThan(earlierLagSeconds + 2));
+      waitUntil(
+          "the lag has a lower bound", () -> readField("History lag").matches("at least \\d+ s"));
+      assertThat(Long.parseLong(readField("History lag").replaceAll("\\D", "")))
+          .isLessThanOrEqualTo(sinceWrite.elapsed().toSeconds() + 1);
+      assertThat(readField("Rows, at most")).isEqualTo("–");
 
       cluster.processes.stopBlobStore();
       restartNodeOfPage(cluster, 3);
@@ -363,7 +364,6 @@ class StatusPageIT {
     return readText("[data-key='" + label + "'] dd");
   }
 
-  /** Returns the first table's history lag, or -1 if it is not known exactly. */
   private void restartNodeOfPage(ClusterFixture cluster, int nodeId) {
     cluster.processes.killNode(nodeId);
     waitUntil("the page is outdated", () -> countElements("main.outdated") == 1);
@@ -371,6 +371,7 @@ class StatusPageIT {
     waitUntil("the page is current", () -> countElements("main.outdated") == 0);
   }
 
+  /** Returns the first table's history lag, or -1 if it is not known exactly. */
   private int readLagSeconds() {
     String text = readField("History lag");
     return text.matches("\\d+ s") ? Integer.parseInt(text.replace(" s", "")) : -1;

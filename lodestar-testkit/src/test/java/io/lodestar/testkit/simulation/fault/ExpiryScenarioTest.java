@@ -97,17 +97,9 @@ class ExpiryScenarioTest {
     }
     runSeconds(5);
     cluster.getNode(3).kill();
-    List<Replica> replicas =
-        Stream.of(1, 2).map(id -> cluster.getNode(id).findReplica(groupId).orElseThrow()).toList();
-    long lastIndex = replicas.stream().mapToLong(Replica::getLastIndex).max().orElseThrow();
     simulation.getNetwork().setLatency(Duration.ofMillis(20));
     simulation.getNetwork().heal();
-    // The follower has the new term's first entry, so only it can succeed the leader.
-    while (replicas.stream().anyMatch(replica -> replica.getLastIndex() <= lastIndex)) {
-      simulation.runFor(Duration.ofMillis(1));
-    }
-    cluster.getNode(replicas.getFirst().getLeaderId()).kill();
-    cluster.getNode(3).start();
+    killNextLeaderBeforeItServes(groupId);
     runSeconds(10);
 
     assertThat(increment("key")).isEqualTo(original);
@@ -159,6 +151,33 @@ class ExpiryScenarioTest {
     runSeconds(30);
 
     assertThat(increment("old")).isNotEqualTo(old);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "future-timestamps-hide-outage", symptom = "repetition after the outage")
+  void keyOutlastsRestartWhoseFirstLeaderNeverServesWhileTimestampsAreAhead() {
+    startCluster(3);
+    cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ofDays(30)));
+    runSeconds(10);
+    increment("sets the timestamp");
+    cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ZERO));
+    runSeconds(10);
+    WriteResult original = increment("key");
+    runSeconds(55);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
+    runSeconds(5);
+    simulation.getNetwork().setLatency(Duration.ofMillis(20));
+    List<SimulatedNode> majority = List.of(cluster.getNode(1), cluster.getNode(2));
+    majority.forEach(SimulatedNode::start);
+    long groupId = table.getInfo().getGroupId(0);
+    while (majority.stream().anyMatch(node -> node.findReplica(groupId).isEmpty())) {
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    killNextLeaderBeforeItServes(groupId);
+    runSeconds(18);
+
+    assertThat(increment("key")).as("repetition after the outage").isEqualTo(original);
   }
 
   @Test
@@ -307,6 +326,19 @@ class ExpiryScenarioTest {
       killed.process().kill();
       simulation.runFor(Duration.ofMillis(100));
     }
+  }
+
+  /** Nodes 1 and 2 are about to elect a leader. Node 3 is down, and starts afterwards. */
+  private void killNextLeaderBeforeItServes(long groupId) {
+    List<Replica> replicas =
+        Stream.of(1, 2).map(id -> cluster.getNode(id).findReplica(groupId).orElseThrow()).toList();
+    long lastIndex = replicas.stream().mapToLong(Replica::getLastIndex).max().orElseThrow();
+    // The follower has the new term's first entry, so only it can succeed the leader.
+    while (replicas.stream().anyMatch(replica -> replica.getLastIndex() <= lastIndex)) {
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    cluster.getNode(replicas.getFirst().getLeaderId()).kill();
+    cluster.getNode(3).start();
   }
 
   private void startCluster(int nodeCount) {
