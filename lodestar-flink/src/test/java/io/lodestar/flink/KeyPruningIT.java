@@ -3,6 +3,7 @@ package io.lodestar.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.source.EnumeratorState;
 import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
@@ -64,6 +65,16 @@ class KeyPruningIT {
 
     assertThat(collectValues(batch, query, 9))
         .containsExactlyInAnyOrderElementsOf(List.of(1, 10, 20).subList(0, 1 + literals.size()));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-null-timestamp-fails-planning",
+      symptom = "timestampString. is null")
+  void plansFilterWithNullTimestamp() {
+    String query = "SELECT v FROM k_timestamp WHERE YEAR(CASE WHEN v > 1 THEN k END) = 2027";
+
+    assertThat(streaming.explainSql(query)).contains("TableSourceScan");
   }
 
   @Test
