@@ -12,4 +12,4 @@ Dating a request to the last empty socket alone was rejected: a connection that 
 
 **Test.** The pipelined case of `HttpRepetitionIT.repetitionThroughPausedGatewayDoesNotApplyTwice` fails without the fix.
 
-**Cost.** After stalls of half the keys' margin in all (15 s by default), new keys on a connection that was open meanwhile get unknown outcomes until its pipeline has drained once.
+**Cost.** After stalls of half the keys' margin in all (15 s by default), new keys on a connection that was open meanwhile get unknown outcomes until its [backlog has been read](bug-pipeline-accumulates-stalls.md).

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -135,6 +136,32 @@ class HttpRepetitionIT {
   }
 
   @Test
+  void newKeysApplyAgainAfterPauseOnPipelineThatNeverDrains() throws Exception {
+    startCluster(1, "1s");
+    int depth = 32;
+    int pauseIndex = 200;
+    try (Socket socket = connectToNode(1)) {
+      socket.setTcpNoDelay(true);
+      var responses = new Scanner(socket.getInputStream(), UTF_8);
+      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+      int appliedCount = 0;
+      for (int index = 0; appliedCount < 100; index++) {
+        assertThat(deadlineNanos - System.nanoTime()).as("time left for new keys").isPositive();
+        socket
+            .getOutputStream()
+            .write(formatRequest("write", "new" + index, INCREMENT, "keep-alive"));
+        if (index == pauseIndex) {
+          pauseBeyondKeyRetention();
+        }
+        if (index >= depth) {
+          String statusLine = responses.findWithinHorizon("HTTP/1.1 \\d{3}", 0);
+          appliedCount = index > pauseIndex && statusLine.endsWith("200") ? appliedCount + 1 : 0;
+        }
+      }
+    }
+  }
+
+  @Test
   void timestampWithNanosecondsIsRejectedUnlessItRepeatsTruncatedWrite() throws Exception {
     startCluster(1, "10m");
     String write =
@@ -207,10 +234,14 @@ class HttpRepetitionIT {
 
   private static void sendRequest(Socket socket, String action, String key, String body)
       throws IOException {
-    String request =
-        "POST /v1/tables/items/%s HTTP/1.1\r\nConnection: close\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(action, key, body.length(), body);
-    socket.getOutputStream().write(request.getBytes(UTF_8));
+    socket.getOutputStream().write(formatRequest(action, key, body, "close"));
+  }
+
+  private static byte[] formatRequest(
+      String action, String key, String body, String connectionOption) {
+    return "POST /v1/tables/items/%s HTTP/1.1\r\nConnection: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(action, connectionOption, key, body.length(), body)
+        .getBytes(UTF_8);
   }
 
   private static String readResponse(Socket socket) throws IOException {

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * idempotency key may have expired meanwhile. Each call concerns the event loop that makes it.
  */
 final class ArrivalClock implements SelectStrategy {
-  /** A time at which a socket had no input, and the loop's total stall until then. */
+  /** A time that precedes a socket's unread input, and the loop's total stall until then. */
   record Mark(long nanos, long stallNanos) {}
 
   private static final class LoopState {
@@ -36,14 +36,17 @@ final class ArrivalClock implements SelectStrategy {
 
   @Override
   public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
-    LoopState state = states.get();
-    var mark = new Mark(System.nanoTime(), state.stalls.getTotalStallNanos());
+    Mark mark = createMark();
     int readyCount = selectNow.get();
     if (hasTasks || readyCount > 0) {
       return readyCount;
     }
-    state.idleMark = mark;
+    states.get().idleMark = mark;
     return SELECT;
+  }
+
+  Mark createMark() {
+    return new Mark(System.nanoTime(), states.get().stalls.getTotalStallNanos());
   }
 
   /** Returns when no channel that the loop was reading had any input. */

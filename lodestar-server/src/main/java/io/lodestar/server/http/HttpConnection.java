@@ -3,6 +3,7 @@ package io.lodestar.server.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -46,11 +47,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   private final Duration timeout;
   private final ArrivalClock arrivalClock;
 
-  /** The unread requests arrived after this mark. Used on the event loop, like the next field. */
+  /**
+   * The unread requests arrived after this mark. Used on the event loop, like the next two fields.
+   */
   private ArrivalClock.Mark emptyMark;
 
   /** From when an idle loop shows that the socket is empty. Null while reading is paused. */
   private @Nullable Long readingNanos = System.nanoTime() + MAX_HANDSHAKE_NANOS;
+
+  private boolean tracksBacklog;
 
   /** The earliest arrival time of each queued request. */
   private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
@@ -168,9 +173,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
       if (message instanceof HttpRequest) {
         ArrivalClock.Mark idleMark = arrivalClock.getIdleMark();
         if (readingNanos != null && idleMark.nanos() - readingNanos > 0) {
-          emptyMark = idleMark;
+          advanceEmptyMark(idleMark);
         }
         arrivalNanos.add(arrivalClock.getMinArrivalNanos(emptyMark));
+        startBacklogTracker();
       }
       messages.add((HttpObject) message);
       if (messages.size() > MAX_QUEUED_COUNT) {
@@ -199,6 +205,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     var unused = channel.close();
+  }
+
+  /** Follows the first request, since the reads of a TLS handshake do not date the requests. */
+  private void startBacklogTracker() {
+    if (!tracksBacklog) {
+      tracksBacklog = true;
+      channel
+          .pipeline()
+          .addFirst(
+              new BacklogTracker(
+                  arrivalClock::createMark,
+                  () -> channel.config().getOption(ChannelOption.SO_RCVBUF),
+                  this::advanceEmptyMark));
+    }
+  }
+
+  private void advanceEmptyMark(ArrivalClock.Mark mark) {
+    if (mark.nanos() - emptyMark.nanos() > 0) {
+      emptyMark = mark;
+    }
   }
 
   private HttpObject takeMessage(long deadlineNanos) throws IOException, InterruptedException {

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class HttpListener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
   private static final int BACKLOG = 1024;
-  private static final int MAX_READ_BYTES = 16 << 10;
+  static final int MAX_READ_BYTES = 16 << 10;
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
   /** A stream position in a URL names every bucket. */
