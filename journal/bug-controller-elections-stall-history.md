@@ -12,4 +12,4 @@ Status: fixed.
 
 **Tests.** `ExhaustedResourceScenarioTest.historyAdvancesWithoutSpareCpu` was an expected failure. `LinkTimeoutTest` covers the decay.
 
-**Cost.** After repeated short pauses, the controller takes up to 8 s to replace a silent leader. A crash, which closes the connections, and the buckets' failover are unaffected.
+**Cost.** After repeated short pauses, the controller takes [up to 8 s](bug-stalls-slow-controller-failover.md) to replace a silent leader. A crash, which closes the connections, and the buckets' failover are unaffected.

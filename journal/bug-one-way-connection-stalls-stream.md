@@ -14,3 +14,4 @@ It counts heartbeats instead of time, because a congested network can delay them
 **Test.** `ReaderFailoverTest.readerReplacesConnectionThatCarriesOnlyTheServersFrames` fails without the fix.
 
 **Cost.** Stream protocol version 3, and one small frame per 800 ms on a busy subscription. Detection takes 10 s, or up to 40 s while other changes arrive.
+That weakens no promise: the 1.1 s are for a silent node and the failover's 1 s for a failed one, and this node is neither.

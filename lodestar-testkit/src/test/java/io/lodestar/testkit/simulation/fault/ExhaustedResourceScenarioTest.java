@@ -4,6 +4,7 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
@@ -103,17 +104,48 @@ class ExhaustedResourceScenarioTest {
     scenario.cluster.getNodes().forEach(node -> node.getHost().setIoLatency(Duration.ofSeconds(1)));
     scenario.measureWrite();
     long endOffset = streamReplicas(scenario).mapToLong(Bucket::getEndOffset).max().orElseThrow();
-    for (int round = 0; round < 75; round++) {
+    stallControllerLeader(scenario, 75);
+
+    assertThat(streamReplicas(scenario))
+        .as("replicas with the write tiered after five minutes")
+        .anyMatch(bucket -> bucket.getChangelog().getTieredOffset() >= endOffset);
+  }
+
+  @Test
+  void controllerReplacesPausedLeaderAfterTwoStalls() {
+    checkControllerFailover(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "stalls-slow-controller-failover", symptom = "the controller's failover")
+  void controllerReplacesPausedLeaderAfterRepeatedStalls() {
+    checkControllerFailover(20);
+  }
+
+  private static void checkControllerFailover(int stallCount) {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    stallControllerLeader(scenario, stallCount);
+    SimulatedNode leader = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+
+    leader.getProcess().pause();
+    scenario.runMillis(1800);
+
+    assertThat(scenario.cluster.getNodes())
+        .as("the controller's failover")
+        .filteredOn(node -> !node.equals(leader))
+        .extracting(node -> node.findReplica(GroupIds.CONTROLLER).orElseThrow())
+        .anyMatch(replica -> replica.getLeaderId() == replica.getNodeId());
+  }
+
+  private static void stallControllerLeader(Scenario scenario, int stallCount) {
+    for (int round = 0; round < stallCount; round++) {
       var leader = scenario.cluster.findLeader(GroupIds.CONTROLLER);
       leader.ifPresent(node -> node.getProcess().pause());
       scenario.runMillis(1500);
       leader.ifPresent(node -> node.getProcess().resume());
       scenario.runMillis(2500);
     }
-
-    assertThat(streamReplicas(scenario))
-        .as("replicas with the write tiered after five minutes")
-        .anyMatch(bucket -> bucket.getChangelog().getTieredOffset() >= endOffset);
   }
 
   private static Stream<Bucket> streamReplicas(Scenario scenario) {

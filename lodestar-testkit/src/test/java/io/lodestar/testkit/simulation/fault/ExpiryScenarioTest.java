@@ -319,6 +319,18 @@ class ExpiryScenarioTest {
     assertThat(await(write).isApplied()).isTrue();
   }
 
+  @Test
+  @ExpectedFailure(
+      bug = "restart-makes-new-keys-unknown",
+      symptom = "the outcome of this idempotency key is unknown")
+  void newKeyWhoseCallWaitsForPartitionApplies() {
+    startCluster(3);
+    increment("expired");
+    runSeconds(55);
+
+    assertThat(incrementDuringPartition("new", 20).isApplied()).isTrue();
+  }
+
   private void writeBurstsAndKillClients() {
     for (int job = 0; job < 160; job++) {
       SimulatedClient killed = cluster.startClient(Duration.ofSeconds(30));
