@@ -19,17 +19,41 @@ final class ByteBudget {
   private final int totalBytes;
   private final Semaphore availableBytes;
 
-  ByteBudget(String description, MemoryAccount memory) {
+  /** A growing share holds bytes while it waits for more, so only as many as fit may grow. */
+  private final Semaphore growthPermits;
+
+  ByteBudget(String description, MemoryAccount memory, int maxGrownBytes) {
     this.memory = memory;
     this.description = description;
     totalBytes = Math.toIntExact(memory.getLimitBytes() / HEAP_BYTES_PER_BYTE);
     availableBytes = new Semaphore(totalBytes);
+    growthPermits = new Semaphore(Math.max(1, totalBytes / maxGrownBytes), true);
   }
 
   /** One request's share. Thread-safe. */
   final class Reservation implements AutoCloseable {
     private int heldBytes;
     private boolean closed;
+    private boolean isGrowing;
+
+    /** Like {@link #resize}, for a share whose final size is unknown until {@link #endGrowth}. */
+    synchronized void growTo(int byteCount, Duration timeout) {
+      if (!isGrowing && byteCount > FREE_BYTES_PER_REQUEST) {
+        isGrowing = Uninterruptibles.tryAcquireUninterruptibly(growthPermits, timeout);
+        if (!isGrowing) {
+          throw new HttpException(
+              503, "the node is at its limit of " + description + " without a Content-Length");
+        }
+      }
+      resize(byteCount, timeout);
+    }
+
+    synchronized void endGrowth() {
+      if (isGrowing) {
+        isGrowing = false;
+        growthPermits.release();
+      }
+    }
 
     /** Changes the share to {@code byteCount}, or throws status 503 after {@code timeout}. */
     synchronized void resize(int byteCount, Duration timeout) {
@@ -58,6 +82,7 @@ final class ByteBudget {
     @Override
     public synchronized void close() {
       closed = true;
+      endGrowth();
       resize(0, Duration.ZERO);
     }
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
@@ -31,8 +32,13 @@ final class JsonExchanges {
 
   JsonExchanges(MemoryBudget memory) {
     bodyBudget =
-        new ByteBudget("request bodies", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
-    resultBudget = new ByteBudget("results", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
+        new ByteBudget(
+            "request bodies",
+            memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2),
+            MAX_BODY_BYTES);
+    resultBudget =
+        new ByteBudget(
+            "results", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2), MAX_BODY_BYTES);
   }
 
   /** {@code handler} gets the body and the reservation for its result, and returns that result. */
@@ -40,13 +46,8 @@ final class JsonExchanges {
       HttpCall call, BiFunction<byte[], Reservation, Object> handler, String... parameterNames)
       throws IOException {
     call.checkQueryParameters(parameterNames);
-    int maxBytes =
-        Math.clamp(
-            call.getHeader("Content-Length").map(Longs::tryParse).orElse((long) MAX_BODY_BYTES),
-            0,
-            MAX_BODY_BYTES);
     try (Reservation results = resultBudget.new Reservation()) {
-      TableApi.sendValue(call, handleBody(call, maxBytes, body -> handler.apply(body, results)));
+      TableApi.sendValue(call, handleBody(call, body -> handler.apply(body, results)));
     }
   }
 
@@ -60,15 +61,24 @@ final class JsonExchanges {
         parameterNames);
   }
 
-  private Object handleBody(HttpCall call, int maxBytes, Function<byte[], Object> handler)
-      throws IOException {
+  private Object handleBody(HttpCall call, Function<byte[], Object> handler) throws IOException {
     try (Reservation reservation = bodyBudget.new Reservation()) {
-      reservation.resize(maxBytes, BODY_BUDGET_TIMEOUT);
-      byte[] body = call.readBody(maxBytes);
-      // A chunked body reserves the maximum, but only until its length is known.
-      reservation.resize(body.length, Duration.ZERO);
-      return handler.apply(body);
+      return handler.apply(readBody(call, reservation));
     }
+  }
+
+  private static byte[] readBody(HttpCall call, Reservation reservation) throws IOException {
+    Optional<Long> declaredBytes = call.getHeader("Content-Length").map(Longs::tryParse);
+    if (declaredBytes.isPresent()) {
+      int maxBytes = Math.clamp(declaredBytes.get(), 0, MAX_BODY_BYTES);
+      reservation.resize(maxBytes, BODY_BUDGET_TIMEOUT);
+      return call.readBody(maxBytes);
+    }
+    byte[] body =
+        call.readBody(
+            MAX_BODY_BYTES, byteCount -> reservation.growTo(byteCount, BODY_BUDGET_TIMEOUT));
+    reservation.endGrowth();
+    return body;
   }
 
   /** An interrupt must not turn a write that may apply into a rejection, so none is honored. */

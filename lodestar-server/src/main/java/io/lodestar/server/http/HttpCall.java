@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 
 /** One HTTP request and its response. */
 public final class HttpCall {
@@ -100,8 +101,13 @@ public final class HttpCall {
 
   /** Reads the body, or throws status 413 if it is longer than {@code maxBytes}. */
   public byte[] readBody(int maxBytes) throws IOException {
+    return readBody(maxBytes, _ -> {});
+  }
+
+  /** Also passes the body's length to {@code onGrowth}, before each part is stored. */
+  public byte[] readBody(int maxBytes, IntConsumer onGrowth) throws IOException {
     var body = new ByteArrayOutputStream();
-    if (!exchange.copyBody(body, maxBytes)) {
+    if (!exchange.copyBody(body, maxBytes, onGrowth)) {
       throw new HttpException(413, "the request body exceeds the limit of " + maxBytes + " bytes");
     }
     checkExpiry();

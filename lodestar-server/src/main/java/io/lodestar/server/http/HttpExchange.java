@@ -23,6 +23,7 @@ import java.net.URISyntaxException;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -129,8 +130,11 @@ final class HttpExchange implements AutoCloseable {
     return connection.getTlsSession();
   }
 
-  /** Copies the rest of the request's body, or returns false if it exceeds {@code maxBytes}. */
-  boolean copyBody(OutputStream target, int maxBytes) throws IOException {
+  /**
+   * Copies the rest of the request's body, or returns false if it exceeds {@code maxBytes}. {@code
+   * onGrowth} gets each new length before the target has it.
+   */
+  boolean copyBody(OutputStream target, int maxBytes, IntConsumer onGrowth) throws IOException {
     long byteCount = 0;
     while (!requestEnded) {
       var part = (HttpContent) connection.readMessage(startNanos);
@@ -141,6 +145,7 @@ final class HttpExchange implements AutoCloseable {
         if (byteCount > maxBytes) {
           return false;
         }
+        onGrowth.accept((int) byteCount);
         part.content().readBytes(target, part.content().readableBytes());
       } finally {
         part.release();
@@ -221,7 +226,7 @@ final class HttpExchange implements AutoCloseable {
     // Closing with an unread body would reset the connection before the client reads its refusal.
     return responseStarted
         && !isMalformed
-        && copyBody(OutputStream.nullOutputStream(), MAX_DISCARDED_BYTES)
+        && copyBody(OutputStream.nullOutputStream(), MAX_DISCARDED_BYTES, _ -> {})
         && keepsAlive;
   }
 
