@@ -10,6 +10,6 @@ An independent tester (a model) of the operator's tools found it. A table's rete
 
 Skipping the check whenever the store is down was rejected: in any outage, streams would again return changes below `earliest_offset`.
 
-**Test.** `ExpiredStreamScenarioTest`, with the store down.
+**Test.** `ExpiredStreamScenarioTest`, with the store down, fails without the fix.
 
 **Cost.** A recovery script needs the option.

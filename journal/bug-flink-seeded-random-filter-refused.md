@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A call is accepted if its seed depends on a column, and neither on the current time nor on another random number. A literal seed starts one sequence for all rows, and is still refused.
 
-**Test.** `RandomFiltersTest`.
+**Test.** `RandomFiltersTest` fails if every random call is refused, as before.
 
 **Cost.** None.

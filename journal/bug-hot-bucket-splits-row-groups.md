@@ -8,3 +8,4 @@ Status: fixed.
 - **Fix:** `writeGroup` resets it. The format is unchanged.
 - **Test:** `RowGroupWriterTest.smallBucketsShareRowGroupAfterBucketWithEncodedPages` gets 100 row groups without the fix, and 2 with it.
 - **Rerun:** The reproduction gives 1 file, 6 row groups and 209 kB.
+- **Cost:** None; one counter is reset per row group.

@@ -8,3 +8,5 @@ The fingerprint hashed the conditions in the order of the JSON fields. It now so
 For an old one, the leader computes the old hash in each order of the three fields, so stored keys keep their results.
 
 `WriteFingerprintsTest` includes a fingerprint that build 4e0750cc computed. It uses the new comparison, so it was not run on that build. The reproduction passes. The fix is part of transport version 3.
+
+**Cost.** The conditions of a keyed write are sorted, and the repetition of a key of an earlier release is hashed up to six times. Neither was measured.

@@ -8,5 +8,5 @@ Status: fixed.
 - **Fix:** Each section between headers that has an ambiguous number must give the same separator by itself. Otherwise the import stops and names `--decimal-separator`.
 - **Rejected:** Separating only sections whose headers differ in quotes. Two writers often quote alike.
 - **Limit:** A `2.5` in any section still confirms that `1.234` is a fraction. That is the default, and lets the first pass end early.
-- **Test:** In `ForeignFileTest`, `infersNoDecimalSeparatorFromAnotherFile` and `infersTheDecimalSeparatorWithinAJoinedFile`.
+- **Test:** In `ForeignFileTest`, `infersNoDecimalSeparatorFromAnotherFile` fails without the fix, and `infersTheDecimalSeparatorWithinAJoinedFile` guards what still imports.
 - **Cost:** A report that repeats its header needs the option if one page has only ambiguous numbers.

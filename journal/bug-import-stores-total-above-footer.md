@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** Only the last row could be a total.
 - **Fix:** The import stops at a total that only rows with one value follow, unless it has `--total-row import`.
 - **Rejected:** Skipping the footer with `--total-row skip`. It is also a valid row with nulls.
-- **Test:** `ForeignFileTest.stopsAtATotalAboveAFooter`.
+- **Test:** `ForeignFileTest.stopsAtATotalAboveAFooter` fails without the fix.
 - **Cost:** The user must delete those lines.

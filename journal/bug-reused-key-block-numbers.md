@@ -20,3 +20,5 @@ After such a loss, the replica requests a flush and stores no block until the ne
 Keys that were lost this way cannot be recovered, and would have expired after `session.timeout`.
 
 `KeyScenarioTest.indexThatNamesLostKeyBlocksIsNotAcceptedAtTheNextRestart` fails on build 4e0750cc. The seeds take other paths on later builds, so they show nothing there.
+
+**Cost.** One more flush of the index after such damage, during which the keys wait in memory. It was not measured.

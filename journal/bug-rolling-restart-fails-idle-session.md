@@ -8,4 +8,6 @@ The client learned of the expiry only from the new leader, while its transmissio
 A client that awaits no result now advances its session's stamp, and the bucket keeps the greatest one. An expired session then reopens at once, and its earlier writes stay below the stamp floor.
 A new session after each pause would have multiplied the sessions, because the client does not know `session.timeout`.
 
-`ExpiryScenarioTest.writesOfIdleClientSurviveFailover` fails on build 4e0750cc with the same message. In the reproduction, none of 213,930 writes fails. The first write after a pause of 250 ms logs about 10 B more.
+`ExpiryScenarioTest.writesOfIdleClientSurviveFailover` fails on build 4e0750cc with the same message. In the reproduction, none of 213,930 writes fails.
+
+**Cost.** The first write after a pause of 250 ms logs about 10 B more.

@@ -7,3 +7,4 @@ Status: fixed.
 - **Cause:** `RecoveryReader` counts two failed reads in immediate succession as damage. `WalRecovery.recordDamage` then drops the groups durably, without knowing whether another replica has them.
 - **Fix:** That change is undone, and a node now discards an unreadable WAL only if its groups have leaders elsewhere.
 - **Test:** `SharedWalTest.keepsEntriesOfASegmentThatBecomesReadableAgain` fails without the fix.
+- **Cost:** A node with an unreadable WAL does not start while one of its groups has no leader elsewhere.
