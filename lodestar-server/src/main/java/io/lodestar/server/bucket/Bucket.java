@@ -257,7 +257,7 @@ public final class Bucket implements StateMachine {
 
   /**
    * Cuts the log as close to {@code maxIndex} as tiering and the index allow. An index that is not
-   * ready pins nothing, because it can be filled from cold history. Neither does one that cannot be
+   * complete pins nothing, because it can be filled from cold history. Neither does one that cannot be
    * flushed, because the flush may need the log's space; a restart before it succeeds then needs
    * history or a peer.
    *
@@ -269,7 +269,7 @@ public final class Bucket implements StateMachine {
       return false;
     }
     LogPosition tiered = hotLog.findCutPosition(maxIndex);
-    boolean isPinned = rows.isReady() && tiered.index() > flushedIndex;
+    boolean isPinned = rows.isComplete() && tiered.index() > flushedIndex;
     boolean awaitsFlush = isPinned && !context.index().isFlushFailing();
     hotLog.cut(
         awaitsFlush ? hotLog.findCutPosition(flushedIndex) : tiered, keyStore.getDurableNumber());

@@ -12,6 +12,7 @@ import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ final class BucketRows {
   private static final int MAX_REPAIR_COUNT = 32;
 
   private static final double MAX_REPAIRED_FRACTION = 0.5;
+
+  private static final long FLUSH_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final class Recovery implements IndexTarget {
     private boolean isInstalling;
@@ -138,6 +141,9 @@ final class BucketRows {
   private boolean closed;
   private @Nullable Recovery recovery;
 
+  /** The last recovery, from its end until its rows are flushed or a flush has failed. */
+  private @Nullable Recovery unflushedRecovery;
+
   /** {@link #updateReadiness} must follow, once {@code changelog} has its state. */
   BucketRows(
       BucketContext context,
@@ -173,6 +179,11 @@ final class BucketRows {
   /** Returns whether the index reflects exactly the applied changes. */
   boolean isReady() {
     return ready;
+  }
+
+  /** Returns whether the index is ready, or will be after a flush. */
+  boolean isComplete() {
+    return ready || (unflushedRecovery != null && recovery == null);
   }
 
   /** Takes the changes of an entry that the log state has just applied. */
@@ -224,7 +235,7 @@ final class BucketRows {
 
   /** Deletes what an unfinished copy has left, if another source has completed the index. */
   void discardObsoleteStagingArea() {
-    if (ready && indexedOffset > 0) {
+    if (isComplete() && indexedOffset > 0) {
       index.discardStagingArea();
     }
   }
@@ -233,6 +244,7 @@ final class BucketRows {
   void close() {
     closed = true;
     recovery = null;
+    unflushedRecovery = null;
     ready = false;
   }
 
@@ -244,6 +256,9 @@ final class BucketRows {
     long endOffset = changelog.getEndOffset();
     boolean isIntact = damagedRanges.isEmpty() && (recovery == null || !recovery.isInstalling);
     if (isIntact && indexedOffset >= endOffset) {
+      if (recovery != null) {
+        flushRecoveredRows(recovery);
+      }
       recovery = null;
     } else if (recovery == null) {
       Recovery started = new Recovery();
@@ -257,9 +272,37 @@ final class BucketRows {
                 }
               });
     }
-    if (ready != (isIntact && indexedOffset == endOffset)) {
+    if (ready != (isIntact && indexedOffset == endOffset && unflushedRecovery == null)) {
       ready = !ready;
       readinessListener.run();
+    }
+  }
+
+  /**
+   * The hot log may lack the recovered rows, so a restart before their flush would need history or
+   * a peer again. A replica whose flushes fail serves nevertheless.
+   */
+  private void flushRecoveredRows(Recovery ended) {
+    if (!context.index().isFlushFailing()) {
+      unflushedRecovery = ended;
+      pollFlushFailure(ended);
+    }
+    index.markStateChanged();
+    context.index().flush(() -> endFlushWait(ended));
+  }
+
+  private void pollFlushFailure(Recovery ended) {
+    if (context.index().isFlushFailing()) {
+      endFlushWait(ended);
+    } else if (ended.equals(unflushedRecovery)) {
+      context.loop().schedule(FLUSH_POLL_INTERVAL_NANOS, () -> pollFlushFailure(ended));
+    }
+  }
+
+  private void endFlushWait(Recovery ended) {
+    if (ended.equals(unflushedRecovery)) {
+      unflushedRecovery = null;
+      updateReadiness();
     }
   }
 
