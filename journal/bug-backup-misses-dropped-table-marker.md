@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix:** The controller's leader checks these markers every 12 ticks too. A damaged one gets a successor, whose head is a copy of the final head under a derived name.
   A second marker for the same head would be simpler, but a table that returns after a forced recovery needs the sequences of both to agree.
 - **Tests:** `DamagedDropScenarioTest.lostMarkerIsWrittenAgainWithoutAnyRead` and `eachDamagedMarkerGetsSuccessor` fail without the fix. The reproduction passes.
-- **Cost:** Two requests per dropped table and minute. A backup in the minute before the repair still has the earlier commit, and the next backup the newest.
+- **Cost:** Two requests per dropped table and minute. A backup in the minute before the repair had the earlier commit, until [a later fix](bug-backup-misses-lost-marker.md).

@@ -10,7 +10,7 @@ Status: fixed.
 (`RestoreSourceStore`). It does not upload them, since the source may belong to another cluster, and a derived page lacks some bases. For that reason a restore also ends if a later attempt finds other earliest offsets.
 
 **Not repairable.** A lost final head, or an index together with its manifest, needs the hot logs, which a dropped table no longer has. The restore fails rather than return an earlier state.
-A table that an earlier build dropped has no recorded head, so its marker is not repaired.
+A table that an earlier build dropped has no recorded head, which needed [another fix](bug-earlier-drop-has-no-marker-repair.md).
 
 **Tests.** `DamagedDropScenarioTest` and `DamagedSourceTest` fail without the fix, except `lostRangeIndexWithoutManifestIsNamed`, which guards the refusal. `OutdatedBlobStoreScenarioTest` expected a refusal without the newest markers;
 it now deletes the heads too. The reproduction passes.

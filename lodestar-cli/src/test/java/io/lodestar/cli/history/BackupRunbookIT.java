@@ -57,6 +57,24 @@ class BackupRunbookIT {
         .containsExactly("file.parquet");
   }
 
+  @Test
+  void markerThatTheListingWritesAgainIsAdded() throws Exception {
+    writeObjects("", ObjectNames.getMarkerName(1));
+
+    runBackup("touch store/tables/a/" + ObjectNames.getMarkerName(2));
+
+    assertThat(directory.resolve("backup/tables/a/" + ObjectNames.getMarkerName(2))).exists();
+  }
+
+  @Test
+  void markerThatIsLostAfterTheListingIsAdded() throws Exception {
+    writeObjects("", ObjectNames.getMarkerName(1), ObjectNames.getMarkerName(2));
+
+    runBackup("rm store/tables/a/" + ObjectNames.getMarkerName(2));
+
+    assertThat(directory.resolve("backup/tables/a/" + ObjectNames.getMarkerName(2))).exists();
+  }
+
   private void writeObjects(String content, String... names) throws IOException {
     for (String name : names) {
       Path file = directory.resolve("store/tables/a/" + name);
@@ -66,6 +84,11 @@ class BackupRunbookIT {
   }
 
   private void runBackup() throws IOException, InterruptedException {
+    runBackup("true");
+  }
+
+  /** No cluster runs, so the shell command {@code listingEffect} replaces the runbook's listing. */
+  private void runBackup(String listingEffect) throws IOException, InterruptedException {
     String runbook = Files.readString(Path.of("../docs/runbook.md"));
     int start = runbook.indexOf("## Back up the blob store");
     String script =
@@ -73,7 +96,8 @@ class BackupRunbookIT {
             .matcher(runbook.substring(start, runbook.indexOf("\n## ", start)))
             .results()
             .map(block -> block.group(1))
-            .collect(Collectors.joining());
+            .collect(Collectors.joining())
+            .replace("lodestar table list-restorable", listingEffect);
     Path log = directory.resolve("log");
     var builder =
         new ProcessBuilder("bash", "-ec", script)

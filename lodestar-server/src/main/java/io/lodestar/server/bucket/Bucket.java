@@ -257,8 +257,8 @@ public final class Bucket implements StateMachine {
 
   /**
    * Cuts the log as close to {@code maxIndex} as tiering and the index allow. An index that is not
-   * complete pins nothing, because it can be filled from cold history. Neither does one that cannot be
-   * flushed, because the flush may need the log's space; a restart before it succeeds then needs
+   * complete pins nothing, because it can be filled from cold history. Neither does one that cannot
+   * be flushed, because the flush may need the log's space; a restart before it succeeds then needs
    * history or a peer.
    *
    * @return whether a flush of the index would allow a later cut

@@ -18,11 +18,13 @@ import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -42,6 +44,7 @@ final class DropRetention {
   private final Set<UUID> changingTables = new HashSet<>();
   private int tickCount;
   private boolean isRepairingMarkers;
+  private CompletableFuture<Empty> finalCommitSearch = completedFuture(Empty.INSTANCE);
 
   DropRetention(LeaderContext context, TablePurger purger) {
     this.context = context;
@@ -54,6 +57,9 @@ final class DropRetention {
 
   /** A table does not expire while it {@code isRestoreSource}. */
   void poll(Predicate<UUID> isRestoreSource) {
+    if (tickCount == 0 && finalCommitSearch.isDone()) {
+      finalCommitSearch = recordFinalCommits((_, _) -> true);
+    }
     pollMarkers();
     new TreeMap<>(context.getState().getPurges().getRequests())
         .forEach((uuid, name) -> runOnce(uuid, () -> completePurge(uuid, name)));
@@ -72,6 +78,39 @@ final class DropRetention {
                 runOnce(uuid, () -> runPurge(uuid, table.name()));
               }
             });
+  }
+
+  /** Records the unknown final commits of the tables that {@code filter} accepts, one at a time. */
+  private CompletableFuture<Empty> recordFinalCommits(BiPredicate<UUID, String> filter) {
+    Queue<UUID> tableUuids = new ArrayDeque<>();
+    context
+        .getState()
+        .getRetainedTables()
+        .forEach(
+            (uuid, table) -> {
+              if (table.head() == null && filter.test(uuid, table.name())) {
+                tableUuids.add(uuid);
+              }
+            });
+    return tableUuids.isEmpty()
+        ? completedFuture(Empty.INSTANCE)
+        : Futures.repeatWhile(
+            context.getLoop(),
+            () -> !context.isClosed() && !tableUuids.isEmpty(),
+            () -> recordFinalCommit(tableUuids.remove()));
+  }
+
+  private CompletableFuture<Empty> recordFinalCommit(UUID tableUuid) {
+    HistoryStore histories = context.getService().getReader().getStore();
+    return context
+        .runBlocking(() -> FinalCommitFinder.findCommit(histories, tableUuid))
+        .thenCompose(
+            commit ->
+                commit.isEmpty()
+                    ? completedFuture(Empty.INSTANCE)
+                    : context.propose(
+                        new HistoryCommand.RecordFinalCommit(
+                            tableUuid, commit.get().head(), commit.get().countChanges())));
   }
 
   /** Nothing else need read a dropped table's newest marker before a backup does. */
@@ -177,7 +216,8 @@ final class DropRetention {
                         .formatted(request.source()));
               }
               return Empty.INSTANCE;
-            });
+            })
+        .thenCompose(_ -> recordFinalCommits(isSource));
   }
 
   private List<DroppedTable> describeTables() {

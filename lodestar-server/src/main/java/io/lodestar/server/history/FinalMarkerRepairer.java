@@ -1,5 +1,7 @@
 package io.lodestar.server.history;
 
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.commit.CommitVerifier;
 import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
@@ -12,7 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs the newest marker of a {@link RetainedTable}, which has no {@link TablePublisher}.
+ * Repairs the newest marker of a {@link RetainedTable}, which has no {@link TablePublisher}, or
+ * that of a live table for a reader that cannot wait for its publisher.
  *
  * <p>A backup keeps its copy of a damaged marker, so that gets a successor, whose head is a copy of
  * the final one. The copy's name is derived from the final head's, so all writers write the same,
@@ -50,6 +53,24 @@ final class FinalMarkerRepairer {
       }
     } catch (RuntimeException e) {
       LOG.warn("Cannot repair the marker of {}: {}", store.getLocation(headName), e.toString());
+    }
+  }
+
+  /**
+   * Writes the last marker of a table with replicas if it is missing. Leaves a damaged one to the
+   * {@link MetadataRepairer}, which also commits a successor. Only logs a failure, since the caller
+   * then finds a commit that lacks changes. Blocks.
+   */
+  static void writeMissingMarker(HistoryStore histories, UUID tableUuid, Marker marker) {
+    TableStore store = histories.getTable(tableUuid).withPrivateCache(0);
+    try {
+      if (store.findLatestSequence() < marker.sequence() && !histories.isUnregistered(tableUuid)) {
+        CommitVerifier.verifyParent(
+            store, new Commit(marker.head(), store.readHead(marker.head())));
+      }
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "Cannot write marker {} of table {}: {}", marker.sequence(), tableUuid, e.toString());
     }
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryCommand.AdvanceCollection.class, name = "collection"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseEpoch.class, name = "epoch"),
   @JsonSubTypes.Type(value = HistoryCommand.RetainTable.class, name = "retain"),
+  @JsonSubTypes.Type(value = HistoryCommand.RecordFinalCommit.class, name = "finalCommit"),
   @JsonSubTypes.Type(value = HistoryCommand.PurgeTable.class, name = "purge"),
   @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget"),
   @JsonSubTypes.Type(value = HistoryCommand.RecordLostObjects.class, name = "lostObjects"),
@@ -88,6 +89,10 @@ sealed interface HistoryCommand {
 
   /** Starts the time for which a dropped table stays restorable, at the controller's age. */
   record RetainTable(UUID tableUuid, long ageMicros) implements HistoryCommand {}
+
+  /** Records the final commit of a dropped table, unless it is known. */
+  record RecordFinalCommit(UUID tableUuid, String head, long changeCount)
+      implements HistoryCommand {}
 
   /**
    * Decides to purge a dropped table or a pending restore; any later leader completes that. A

@@ -109,7 +109,7 @@ final class HistoryLeader {
   }
 
   CompletableFuture<HistoryRpcs.RestorablePage> listRestorable(HistoryRpcs.ListRestorable request) {
-    return new RestorableTables(context).listTables(request);
+    return new RestorableTables(context, this::getPublisher).listTables(request);
   }
 
   TableRestorer getRestorer() {

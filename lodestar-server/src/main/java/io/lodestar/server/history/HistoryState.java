@@ -106,6 +106,18 @@ final class HistoryState {
                       retain.ageMicros(),
                       table.changeCount(),
                       table.head()));
+      case HistoryCommand.RecordFinalCommit commit ->
+          retainedTables.computeIfPresent(
+              commit.tableUuid(),
+              (_, table) ->
+                  table.head() != null
+                      ? table
+                      : new RetainedTable(
+                          table.name(),
+                          table.droppedAtMicros(),
+                          table.startAgeMicros(),
+                          commit.changeCount(),
+                          commit.head()));
       case HistoryCommand.RequestPurge request ->
           purges.addRequest(request.tableUuid(), request.name());
       case HistoryCommand.PurgeTable purge -> {

@@ -11,24 +11,33 @@ import io.lodestar.core.history.HistoryRpcs.RestorablePage;
 import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.PartialHeads;
 import io.lodestar.history.metadata.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the tables in the blob store, on the controller's leader. */
+/**
+ * Lists the tables in the blob store, on the controller's leader. It first writes the lost newest
+ * markers of this cluster's tables again, on which the runbook's backup relies.
+ */
 final class RestorableTables {
   /** Each table takes about four blob requests. */
   private static final int PAGE_SIZE = 16;
 
   private final LeaderContext context;
+  private final IntFunction<TablePublisher> publishers;
 
-  RestorableTables(LeaderContext context) {
+  RestorableTables(LeaderContext context, IntFunction<TablePublisher> publishers) {
     this.context = context;
+    this.publishers = publishers;
   }
 
   CompletableFuture<RestorablePage> listTables(HistoryRpcs.ListRestorable request) {
@@ -40,14 +49,25 @@ final class RestorableTables {
             ? new HistoryStore(service.getUncheckedBlobStore(), 0)
             : service.getReader().getStore();
     Map<UUID, RetainedTable> retainedTables = Map.copyOf(context.getState().getRetainedTables());
+    Map<UUID, Marker> liveMarkers = new HashMap<>();
+    context
+        .getController()
+        .getMetadata()
+        .tables()
+        .forEach(
+            (id, table) ->
+                liveMarkers.put(table.info().uuid(), publishers.apply(id).getLastMarker()));
     return service
-        .readBlobStore(() -> readPage(store, request.cursor(), retainedTables))
+        .readBlobStore(() -> readPage(store, request.cursor(), retainedTables, liveMarkers))
         .thenCompose(
             page -> context.getController().confirmLeadership().thenApply(_ -> addStates(page)));
   }
 
   private static RestorablePage readPage(
-      HistoryStore store, String cursor, Map<UUID, RetainedTable> retainedTables) {
+      HistoryStore store,
+      String cursor,
+      Map<UUID, RetainedTable> retainedTables,
+      Map<UUID, Marker> liveMarkers) {
     List<String> registrations =
         store.listRegistrations().stream()
             .filter(registration -> registration.compareTo(cursor) > 0)
@@ -58,23 +78,36 @@ final class RestorableTables {
       int separator = registration.indexOf('/');
       UUID uuid = UUID.fromString(registration.substring(separator + 1));
       String name = registration.substring(0, separator);
-      FinalMarkerRepairer.repairMarker(store, uuid, retainedTables.get(uuid));
+      RetainedTable retained = retainedTables.get(uuid);
+      FinalMarkerRepairer.repairMarker(store, uuid, retained);
+      long minChangeCount = retained == null ? 0 : retained.changeCount();
+      Marker liveMarker = liveMarkers.get(uuid);
+      if (liveMarker != null) {
+        FinalMarkerRepairer.writeMissingMarker(store, uuid, liveMarker);
+        minChangeCount = liveMarker.countChanges();
+      }
       Head head;
       try {
-        head =
-            store.isUnregistered(uuid)
-                ? null
-                : store.getTable(uuid).withPrivateCache(0).findLatestHead();
+        if (store.isUnregistered(uuid)) {
+          continue;
+        }
+        head = store.getTable(uuid).withPrivateCache(0).findLatestHead();
       } catch (RuntimeException e) {
         if (!DamagedObjects.isDamage(e)) {
           throw e;
         }
-        tables.add(
-            new RestorableTable(
-                name, uuid, RestorableTable.State.EXTERNAL, null, 0, 0, e.getMessage()));
+        tables.add(createDamagedTable(name, uuid, e.getMessage()));
         continue;
       }
-      if (head != null && !PartialHeads.isPartial(head, name)) {
+      long changeCount = head == null ? 0 : Arrays.stream(head.tiered().offsets()).sum();
+      if (changeCount < minChangeCount) {
+        tables.add(
+            createDamagedTable(
+                name,
+                uuid,
+                "the blob store lacks the newest markers: found %d changes; expected %d"
+                    .formatted(changeCount, minChangeCount)));
+      } else if (head != null && !PartialHeads.isPartial(head, name)) {
         long lastTimestamp = Longs.max(head.tiered().timestamps());
         tables.add(
             new RestorableTable(
@@ -89,6 +122,11 @@ final class RestorableTables {
     }
     return new RestorablePage(
         tables, registrations.size() < PAGE_SIZE ? null : registrations.getLast());
+  }
+
+  private static RestorableTable createDamagedTable(
+      String name, UUID uuid, @Nullable String error) {
+    return new RestorableTable(name, uuid, RestorableTable.State.EXTERNAL, null, 0, 0, error);
   }
 
   private RestorablePage addStates(RestorablePage page) {

@@ -14,13 +14,10 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
-import io.lodestar.history.commit.Commit;
-import io.lodestar.history.commit.CommitVerifier;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.Marker;
-import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Futures;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,8 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Restores tables, on the controller's leader. It records the request, finds the restore point and
@@ -41,7 +36,6 @@ import org.slf4j.LoggerFactory;
  * client polls with one request id.
  */
 final class TableRestorer {
-  private static final Logger LOG = LoggerFactory.getLogger(TableRestorer.class);
   private static final int MAX_RESTORE_COUNT = 64;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -375,27 +369,12 @@ final class TableRestorer {
             () -> {
               tables.forEach(
                   (uuid, table) -> FinalMarkerRepairer.repairMarker(histories, uuid, table));
-              liveMarkers.forEach((uuid, marker) -> writeMissingMarker(histories, uuid, marker));
+              liveMarkers.forEach(
+                  (uuid, marker) ->
+                      FinalMarkerRepairer.writeMissingMarker(histories, uuid, marker));
               return Empty.INSTANCE;
             })
         .whenComplete((_, _) -> context.checkLeading());
-  }
-
-  /**
-   * Leaves a damaged marker to the {@link MetadataRepairer}, which also commits a successor. After
-   * a failure, the {@link RestorePointChecker} refuses a point that lacks changes. Blocks.
-   */
-  private static void writeMissingMarker(HistoryStore histories, UUID tableUuid, Marker marker) {
-    TableStore store = histories.getTable(tableUuid).withPrivateCache(0);
-    try {
-      if (store.findLatestSequence() < marker.sequence() && !histories.isUnregistered(tableUuid)) {
-        CommitVerifier.verifyParent(
-            store, new Commit(marker.head(), store.readHead(marker.head())));
-      }
-    } catch (RuntimeException e) {
-      LOG.warn(
-          "Cannot write marker {} of table {}: {}", marker.sequence(), tableUuid, e.toString());
-    }
   }
 
   private CompletableFuture<UUID> recordRestore(RestoreTable request, RestorePoint point) {

@@ -9,12 +9,14 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcContext;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.DeltaCache;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeRpcs.Description;
+import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +67,19 @@ final class NodeRemover {
                 cache
                     .applyDelta(request.delta())
                     .thenCompose(_ -> localSync.updateCache())
-                    .thenCompose(_ -> cache.addLostNodes(List.of(request.nodeId()))));
+                    .thenCompose(_ -> cache.addLostNodes(List.of(request.nodeId())))
+                    .exceptionallyCompose(this::describeStoreFailure));
+  }
+
+  private <T> CompletableFuture<T> describeStoreFailure(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        FutureFailures.unwrapFailure(failure) instanceof IOException cause
+            ? new RpcException(
+                RpcError.FAILED_PRECONDITION,
+                ("node %d cannot store the cluster's metadata: %s; free space in its data directory"
+                        + " or repair its disk, and repeat the command")
+                    .formatted(node.self().id(), cause.getMessage()))
+            : failure);
   }
 
   private CompletableFuture<Empty> removeNode(AdminRpcs.RemoveNode request, RpcContext context) {
@@ -133,6 +147,7 @@ final class NodeRemover {
             running ->
                 Futures.collectAll(
                         running.stream().map(member -> cache.applyDelta(member.delta())).toList())
+                    .exceptionallyCompose(this::describeStoreFailure)
                     .thenCompose(
                         _ ->
                             metadata.nodes().keySet().equals(cache.getMetadata().nodes().keySet())

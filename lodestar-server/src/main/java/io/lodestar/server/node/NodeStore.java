@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,7 @@ final class NodeStore {
   static final String IDENTITY_FILE = "identity";
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
+  private static final String LOST_NODE_PREFIX = "lost-node-";
   private static final int FORMAT_VERSION = 2;
   private static final int MIN_REWRITE_BYTES = 64 << 10;
   static final long UNKNOWN_VERSION = Long.MAX_VALUE;
@@ -164,15 +167,36 @@ final class NodeStore {
   }
 
   List<Integer> readLostNodes() throws IOException {
-    List<byte[]> records = readRecords(lostNodesFile);
-    return records.isEmpty()
-        ? List.of()
-        : Json.decode(records.getFirst(), LostNodes.class).nodeIds();
+    Set<Integer> nodeIds = new TreeSet<>();
+    for (byte[] record : readRecords(lostNodesFile)) {
+      nodeIds.addAll(Json.decode(record, LostNodes.class).nodeIds());
+    }
+    for (String name : disk.listDirectory(directory)) {
+      if (name.matches(LOST_NODE_PREFIX + "\\d{1,9}")) {
+        nodeIds.add(Integer.valueOf(name.substring(LOST_NODE_PREFIX.length())));
+      }
+    }
+    return List.copyOf(nodeIds);
   }
 
+  /**
+   * Falls back to an empty file per node, which needs no block. A full disk may get no space until
+   * the declaration has restored its quorums.
+   */
   void writeLostNodes(Collection<Integer> nodeIds) throws IOException {
-    disk.writeFileAtomically(
-        lostNodesFile, encodeRecord(Json.encode(new LostNodes(List.copyOf(nodeIds)))));
+    try {
+      disk.writeFileAtomically(
+          lostNodesFile, encodeRecord(Json.encode(new LostNodes(List.copyOf(nodeIds)))));
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}; using empty files: {}", lostNodesFile, e.toString());
+      for (int nodeId : nodeIds) {
+        Path file = directory.resolve(LOST_NODE_PREFIX + nodeId);
+        if (!disk.exists(file)) {
+          disk.createFile(file).close();
+        }
+      }
+      disk.syncDirectory(directory);
+    }
   }
 
   /** Returns whether {@link #recordDataLoss} was ever called. May be called on any thread. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restorable dropped table loses metadata that no node has cached. */
 class DamagedDropScenarioTest extends RestoreScenario {
@@ -65,6 +66,41 @@ class DamagedDropScenarioTest extends RestoreScenario {
     TableInfo copy = await(admin.restoreTableAsync("copy", "source", null, 0));
     completeRestores();
     verifyCopy(copy);
+  }
+
+  /** As after a drop by an earlier release, the controller's state names no final head. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markersAreRepairedAlthoughForcedRecoveryHasSkippedTheDrop(boolean isLostBeforeRecovery) {
+    cluster.addNode();
+    cluster.awaitHealthy();
+    SimulatedNode survivor = findControllerFollower();
+    cluster.partitionFromNodes(survivor);
+    await(startAdmin(getControllerLeader()).dropTableAsync("source"));
+    simulation.runFor(Duration.ofSeconds(20));
+    if (isLostBeforeRecovery) {
+      cluster.getNodes().stream()
+          .limit(3)
+          .filter(node -> !node.equals(survivor))
+          .forEach(SimulatedNode::kill);
+      deleteMarkers();
+    }
+    loseOtherControllers(survivor);
+    simulation.runFor(Duration.ofSeconds(20));
+    if (!isLostBeforeRecovery) {
+      deleteMarkers();
+    }
+
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(openSourceStore().findLatestSequence()).isPositive();
+    verifyCopy(source.getInfo());
+  }
+
+  private void deleteMarkers() {
+    assertThat(
+            cluster.getBlobs().getObjects().keySet().removeIf(name -> name.contains("/commits/")))
+        .isTrue();
   }
 
   private void dropAndDamageSource(String namePart, boolean deletes) {

@@ -50,17 +50,44 @@ class LostMarkerScenarioTest extends RestoreScenario {
     TableStore store = openSourceStore();
     long sequence = tierOneChange(store);
     store.delete(List.of(ObjectNames.getMarkerName(sequence)));
+    refuseMarkerWrites();
+
+    CompletableFuture<TableInfo> restore = restoreTieredOnly();
+
+    cluster.pollUntil("the restore ends", restore::isDone);
+    assertThatThrownBy(restore::join).hasMessageContaining("lacks the newest markers");
+  }
+
+  /** The runbook's backup lists the tables before it saves their markers. */
+  @Test
+  void listingWritesLostMarker() {
+    TableStore store = openSourceStore();
+    long sequence = tierOneChange(store);
+    store.delete(List.of(ObjectNames.getMarkerName(sequence)));
+
+    assertThat(await(admin.listRestorableTablesAsync()).getFirst().error()).isNull();
+
+    assertThat(store.readMarker(store.findLatestSequence()).countChanges()).isEqualTo(81);
+  }
+
+  @Test
+  void listingReportsLostMarkerThatCannotBeWritten() {
+    TableStore store = openSourceStore();
+    long sequence = tierOneChange(store);
+    store.delete(List.of(ObjectNames.getMarkerName(sequence)));
+    refuseMarkerWrites();
+
+    assertThat(await(admin.listRestorableTablesAsync()).getFirst().error())
+        .contains("lacks the newest markers");
+  }
+
+  private void refuseMarkerWrites() {
     cluster
         .getBlobs()
         .setFaultInjector(
             (operation, location) ->
                 operation == MemoryFileIO.Operation.WRITE
                     && location.contains(source.getInfo().uuid() + "/commits/"));
-
-    CompletableFuture<TableInfo> restore = restoreTieredOnly();
-
-    cluster.pollUntil("the restore ends", restore::isDone);
-    assertThatThrownBy(restore::join).hasMessageContaining("lacks the newest markers");
   }
 
   private CompletableFuture<TableInfo> restoreTieredOnly() {

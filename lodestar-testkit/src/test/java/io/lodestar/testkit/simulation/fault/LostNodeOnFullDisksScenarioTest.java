@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.fault;
 
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.replication.Replica;
@@ -10,6 +11,7 @@ import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,48 @@ class LostNodeOnFullDisksScenarioTest {
   @ExpectedFailure(bug = "lost-node-on-full-disks", symptom = "serving leader after the outage")
   void leaderServesAlthoughItsUncommittedEntriesExceedTheReserve() {
     assertServesAfterOutage(100);
+  }
+
+  @Test
+  void survivorWithoutFreeBytesStoresTheDeclarations() {
+    scenario.stopLoad();
+    scenario.workload.allowEpochChange();
+    SimulatedNode survivor = scenario.awaitLeader();
+    List<SimulatedNode> followers = scenario.listFollowers();
+    followers.forEach(SimulatedNode::destroy);
+    survivor.getDisk().setCapacityBytes(survivor.getDisk().getUsedBytes());
+    scenario.runMillis(5000);
+
+    scenario.declareLost(followers.getFirst());
+    survivor.kill();
+    survivor.start();
+    scenario.runMillis(5000);
+    scenario.declareLost(followers.getLast());
+
+    assertThat(scenario.readStock(scenario.client)).isZero();
+    survivor.getDisk().setCapacityBytes(Long.MAX_VALUE);
+    scenario.measureWrite();
+  }
+
+  @Test
+  void failedDeclarationNamesTheNodeThatCannotStoreIt() {
+    scenario.stopLoad();
+    SimulatedNode lost = scenario.listFollowers().getFirst();
+    SimulatedNode survivor = scenario.listFollowers().getLast();
+    lost.destroy();
+    survivor
+        .getDisk()
+        .setFaultInjector(
+            (_, path) -> {
+              if (path.toString().contains("lost-node")) {
+                throw new IOException("No space left on device");
+              }
+            });
+    scenario.runMillis(5000);
+
+    assertThatThrownBy(() -> scenario.declareLost(lost))
+        .hasMessageContaining("node %d cannot store", survivor.getId())
+        .hasMessageContaining("No space left on device");
   }
 
   private void assertServesAfterOutage(int uncommittedWriteCount) {

@@ -72,7 +72,8 @@ class RebuiltIndexScenarioTest extends RestoreScenario {
   private void assertServes(Table copy) {
     await(copy.writeAsync(Write.upsert(Row.of("id", 10).withValue("amount", 0))));
     for (int id = 0; id < 10; id++) {
-      assertThat(await(copy.lookupRowAsync(Row.of("id", id))).orElseThrow().row().getValue("amount"))
+      assertThat(
+              await(copy.lookupRowAsync(Row.of("id", id))).orElseThrow().row().getValue("amount"))
           .isEqualTo(70 + id);
     }
   }
