@@ -415,6 +415,10 @@ class HttpApiIT {
           newRequest(1, "stream/changes?follow=" + follow + "&from=" + otherEpoch),
           409,
           "the position is from epoch 3");
+      assertError(
+          newRequest(1, "stream/changes?follow=" + follow + "&from=0:999"),
+          400,
+          "offset 999 is beyond the end offset 2");
     }
     createTable("other_stream");
     assertError(

@@ -104,20 +104,16 @@ public record ChangeQuery(
   }
 
   /**
-   * Refuses a position of a lost epoch before the sink has begun, while HTTP can still give a
-   * status. The stream verifies it again, and handles any other failure.
+   * Refuses a position of a lost epoch, or beyond the end, before the sink has begun, while HTTP
+   * can still give a status. The stream verifies it again, and handles any other failure.
    */
   private static void verifyPosition(Table table, TablePosition position) {
     TableContext context = getContext(table);
     try {
-      context
-          .getClient()
-          .await(
-              () ->
-                  PositionVerifier.verifyWithLeaders(
-                      context, position, List.copyOf(position.keySet())));
+      context.getClient().await(() -> PositionVerifier.verifyStart(context, position));
     } catch (LodestarException e) {
-      if (e.getCode() == ErrorCode.FAILED_PRECONDITION) {
+      if (e.getCode() == ErrorCode.FAILED_PRECONDITION
+          || e.getCode() == ErrorCode.INVALID_ARGUMENT) {
         throw e;
       }
     }

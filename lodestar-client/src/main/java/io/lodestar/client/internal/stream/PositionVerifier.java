@@ -87,12 +87,8 @@ public final class PositionVerifier {
               Map<Integer, Integer> epochs = new TreeMap<>(position.getEpochs());
               answers.forEach(
                   (bucket, answer) -> {
-                    long offset = requireNonNull(position.get(bucket));
-                    // A stream verifies an offset of another epoch when it resumes.
-                    if (epochs.computeIfAbsent(bucket, unused -> answer.epoch()) == answer.epoch()
-                        && offset > answer.offset()) {
-                      throw StreamPlan.newBeyondEndException(bucket, offset, answer.offset());
-                    }
+                    checkNotBeyondEnd(position, answer);
+                    epochs.putIfAbsent(bucket, answer.epoch());
                   });
               for (int bucket : requiredBuckets) {
                 if (!answers.containsKey(bucket)) {
@@ -114,6 +110,29 @@ public final class PositionVerifier {
     }
     return OffsetQuery.run(table, buckets, OffsetKind.END, 0, LEADER_TIMEOUT)
         .thenCompose(answers -> verifyAnswers(table, position, answers.values()));
+  }
+
+  /** Like {@link #verifyWithLeaders} for all buckets, but also fails beyond a bucket's end. */
+  public static CompletableFuture<Void> verifyStart(TableContext table, TablePosition position) {
+    if (position.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return OffsetQuery.run(table, List.copyOf(position.keySet()), OffsetKind.END, 0, LEADER_TIMEOUT)
+        .thenCompose(
+            answers ->
+                verifyAnswers(table, position, answers.values())
+                    .thenAccept(
+                        verified ->
+                            answers.values().forEach(end -> checkNotBeyondEnd(verified, end))));
+  }
+
+  /** A stream verifies an offset of another epoch when it resumes. */
+  private static void checkNotBeyondEnd(TablePosition position, BucketOffsets end) {
+    long offset = requireNonNull(position.get(end.bucket()));
+    if (position.getEpochs().getOrDefault(end.bucket(), end.epoch()) == end.epoch()
+        && offset > end.offset()) {
+      throw StreamPlan.newBeyondEndException(end.bucket(), offset, end.offset());
+    }
   }
 
   private static CompletableFuture<TablePosition> verifyAnswers(
