@@ -17,5 +17,4 @@ Remembering an outage until a later entry was rejected: a restarted replica of a
 **Cost.** An idle bucket logs a small entry every 10 s until its keys have expired. An outage of 10 to 20 s can also make keys stay up to twice as long.
 
 **A regression.** The first version took a timestamp in the future for an outage, so after a wrong clock every election restarted the timeouts (seeds 62005560 and 62010259 on de00f9b9).
-Such a timestamp now counts only on a replica that has known no leader since its start; `keysExpireOnTimeAfterFailoverWhileTimestampsAreAhead` fails without that.
-One case [remains](bug-future-timestamps-hide-outage.md).
+`keysExpireOnTimeAfterFailoverWhileTimestampsAreAhead` shows that. Such an entry now [carries the cluster time](bug-future-timestamps-hide-outage.md) too.

@@ -9,10 +9,12 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
@@ -93,9 +95,23 @@ final class BucketLeader implements Proposer.RunListener {
     expiry = new ExpiryScheduler(context, state.getSessions(), sessions, entry, proposer);
   }
 
-  /** Must precede every other proposal. See {@link ExpiryScheduler#start}. */
-  void startExpiry(long entryAgeNanos) {
-    expiry.start(entryAgeNanos);
+  /**
+   * Must precede every other proposal. See {@link ExpiryScheduler#start}.
+   *
+   * @param minEntryAgeNanos a lower bound of the last entry's age that survives a clock jump
+   */
+  void startExpiry(long minEntryAgeNanos) {
+    expiry.start(Math.max(minEntryAgeNanos, estimateEntryAgeNanos()));
+  }
+
+  /** Dates the last entry by the cluster time, since this replica may have applied it late. */
+  private long estimateEntryAgeNanos() {
+    ClusterClock.Reading now = context.clock().readTime();
+    OptionalLong entryMicros = state.findEntryTimeMicros();
+    // A time in the future shows that the clocks were set back, perhaps during an outage.
+    return now.verified() && entryMicros.isPresent()
+        ? TimeUnit.MICROSECONDS.toNanos(Math.abs(now.micros() - entryMicros.getAsLong()))
+        : Long.MAX_VALUE;
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */

@@ -40,6 +40,7 @@ import java.util.zip.CRC32C;
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
+ *      CLUSTER_TIME  long microseconds: the entry's verified time, while timestamps are unreliable
  *      WRITER_TOKEN, WRITER_CHANGES  a {@link WriterRecord}
  * </pre>
  */
@@ -66,6 +67,7 @@ final class Entries {
   static final int KEY_RENEWAL = 14;
   static final int KEY_HORIZON = 15;
   static final int KEY_AGE_RESTART = 16;
+  static final int CLUSTER_TIME = 17;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
   static final int OPERATION_FLAG = 4;

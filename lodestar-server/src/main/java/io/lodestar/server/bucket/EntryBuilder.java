@@ -178,6 +178,11 @@ final class EntryBuilder {
     times.write(records);
   }
 
+  void addClusterTime(long micros) {
+    records.writeByte(Entries.CLUSTER_TIME);
+    records.writeLong(micros);
+  }
+
   void addWriterRecord(WriterRecord record) {
     record.write(records);
   }

@@ -16,6 +16,7 @@ import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ final class LogState {
   private boolean fenced;
   private WriterTable writers = new WriterTable();
   private UnreliableTimes unreliableTimes = UnreliableTimes.NONE;
+
+  /** The last entry's {@link Entries#CLUSTER_TIME}. It is not stored. */
+  private OptionalLong clusterTimeMicros = OptionalLong.empty();
 
   /**
    * The last entry that {@link #sessions} reflects. After a log reset it is ahead of {@link
@@ -88,6 +92,13 @@ final class LogState {
     return unreliableTimes;
   }
 
+  /** Returns the cluster time of the last entry, or a lower bound, if either is known. */
+  OptionalLong findEntryTimeMicros() {
+    return unreliableTimes.hasOpenRange()
+        ? clusterTimeMicros
+        : OptionalLong.of(position.timestampMicros());
+  }
+
   WriterTable getWriters() {
     return writers;
   }
@@ -104,6 +115,7 @@ final class LogState {
   boolean apply(long index, byte[] payload, long nowNanos) {
     encodePendingCapture();
     position = position.advance(index, payload);
+    clusterTimeMicros = OptionalLong.empty();
     ByteReader records = Entries.getRecords(payload);
     if (records.hasRemaining() && payload[records.getPosition()] == Entries.EPOCH) {
       records.skip(1);
@@ -394,6 +406,7 @@ final class LogState {
         case Entries.WRITER_TOKEN -> writers.apply(WriterRecord.Token.read(input));
         case Entries.WRITER_CHANGES -> writers.apply(WriterRecord.Changes.read(input));
         case Entries.UNRELIABLE_TIMES -> unreliableTimes = UnreliableTimes.read(input);
+        case Entries.CLUSTER_TIME -> clusterTimeMicros = OptionalLong.of(input.readLong());
         case Entries.EXPIRY -> {
           long id = input.readLong();
           // Up to version 2 it can name a key, which now stays until the next key expiry.

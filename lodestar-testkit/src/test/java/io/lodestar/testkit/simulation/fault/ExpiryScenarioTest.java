@@ -154,7 +154,6 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "future-timestamps-hide-outage", symptom = "repetition after the outage")
   void keyOutlastsRestartWhoseFirstLeaderNeverServesWhileTimestampsAreAhead() {
     startCluster(3);
     cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ofDays(30)));
@@ -162,11 +161,27 @@ class ExpiryScenarioTest {
     increment("sets the timestamp");
     cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ZERO));
     runSeconds(10);
+
+    checkKeyOutlastsRestartWhoseFirstLeaderNeverServes(Duration.ZERO);
+  }
+
+  @Test
+  void keyOutlastsRestartWhoseFirstLeaderNeverServesWhileClocksDisagree() {
+    startCluster(3);
+
+    checkKeyOutlastsRestartWhoseFirstLeaderNeverServes(Duration.ofHours(-1));
+  }
+
+  /** During the outage, each node's clock moves by its id times {@code clockStep}. */
+  private void checkKeyOutlastsRestartWhoseFirstLeaderNeverServes(Duration clockStep) {
     WriteResult original = increment("key");
     runSeconds(55);
     cluster.getNodes().forEach(SimulatedNode::kill);
     assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
     runSeconds(5);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.getNode(nodeId).getHost().setClockOffset(clockStep.multipliedBy(nodeId));
+    }
     simulation.getNetwork().setLatency(Duration.ofMillis(20));
     List<SimulatedNode> majority = List.of(cluster.getNode(1), cluster.getNode(2));
     majority.forEach(SimulatedNode::start);
