@@ -9,4 +9,4 @@ Status: fixed.
 - **Repair:** A disk that is already marked cannot be told from a real backup, and neither can an original whose copy ran at its own path. `node confirm-disk --force` takes the operator's word for both. It still refuses a disk that lacks a log, or whose index is ahead of one.
 - **Rejected:** Witnessing only clients' writes. A trial may write too, and the controller's log grows without any client.
 - **Tests:** `WitnessTest.originalIsOnlyUnprovenAfterTrialOfItsCopy` fails without the fix; `backupOfMovedWalHasLostData` guards the detection. `TrialCopyScenarioTest` covers the repair.
-- **Cost:** A backup from before a move is only unproven at a third path or at its former one, unless the WAL ran on at the former path since the backup and since the boot. It is then the same as [an original whose copy has run](bug-original-directory-on-former-machine.md).
+- **Cost:** A backup from before a move is only unproven at a third path or at its former one, unless the WAL ran on at the former path since the backup and since the boot. It is then the same as [an original whose copy has run](bug-original-directory-on-former-machine.md). A [later fix](bug-backup-from-before-move-serves.md) detects both on one machine if a client's write is missing.

@@ -392,6 +392,11 @@ public final class Bucket implements StateMachine {
   }
 
   @Override
+  public boolean hasClientWrite(byte[] payload) {
+    return payload.length > Entries.HEADER_LENGTH && Entries.getChangeCount(payload) > 0;
+  }
+
+  @Override
   public boolean canApply() {
     return !checkIndexFull() && !diverged;
   }

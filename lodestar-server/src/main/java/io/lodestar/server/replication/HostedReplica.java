@@ -71,7 +71,11 @@ final class HostedReplica implements Replica {
     this.log = log;
     raftLog =
         new WalRaftLog(
-            log, host.getMemory().sendReads(), host.getBacklogReads()::submitRead, this::wake);
+            log,
+            host.getMemory().sendReads(),
+            host.getBacklogReads()::submitRead,
+            this::wake,
+            payload -> getStateMachine().hasClientWrite(payload));
     context = new ReplicaContext(host, this, log.getGroupId());
     raft =
         new RaftReplica(

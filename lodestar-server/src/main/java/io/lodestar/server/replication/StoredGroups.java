@@ -94,7 +94,8 @@ final class StoredGroups {
     }
     if (GroupStateCodec.decodeTombstone(log.getHardState()) == null) {
       var raftLog =
-          new WalRaftLog(log, new MemoryGate(MemoryAccount.withFixedLimit(0)), _ -> {}, () -> {});
+          new WalRaftLog(
+              log, new MemoryGate(MemoryAccount.withFixedLimit(0)), _ -> {}, () -> {}, _ -> false);
       List<Configuration> configurations = new ArrayList<>(raftLog.listConfigurations());
       configurations.addFirst(raftLog.getStart().configuration());
       Configuration latest = configurations.removeLast();

@@ -11,6 +11,7 @@ import io.lodestar.storage.wal.WalEntry;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RaftLog} in a group's part of the shared WAL. */
@@ -19,12 +20,15 @@ final class WalRaftLog implements RaftLog {
   private final MemoryGate reads;
   private final Consumer<BacklogReads.Read> backlogReads;
   private final Runnable onEntriesLoaded;
+  private final Predicate<byte[]> hasClientWrite;
 
   WalRaftLog(
       GroupLog log,
       MemoryGate reads,
       Consumer<BacklogReads.Read> backlogReads,
-      Runnable onEntriesLoaded) {
+      Runnable onEntriesLoaded,
+      Predicate<byte[]> hasClientWrite) {
+    this.hasClientWrite = hasClientWrite;
     this.reads = reads;
     this.log = log;
     this.backlogReads = backlogReads;
@@ -128,6 +132,9 @@ final class WalRaftLog implements RaftLog {
   public void append(long index, Entry entry) {
     log.recordParticipation();
     log.append(index, entry.term(), entry.type(), entry.payload());
+    if (entry.type() == Entry.COMMAND && hasClientWrite.test(entry.payload())) {
+      log.recordClientWrite();
+    }
   }
 
   @Override

@@ -34,6 +34,11 @@ public final class ReaderRegistry implements ControllerModule {
   }
 
   @Override
+  public boolean hasOnlyClientCommands() {
+    return true;
+  }
+
+  @Override
   public void start(ControllerContext newContext) {
     context = newContext;
     // A stale version would only cause a conflict, so this confirms no leadership.

@@ -69,6 +69,11 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public void recordClientWrite() {
+    witness.recordClientWrite(log.getEndPosition());
+  }
+
+  @Override
   public long getStartIndex() {
     return state.startIndex;
   }

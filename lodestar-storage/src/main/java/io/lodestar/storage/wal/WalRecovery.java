@@ -79,20 +79,23 @@ final class WalRecovery {
         stateAtPath != null && isConfirmedBy(stateAtPath)
             ? stateAtPath
             : witness.readStateById(isUpgrade ? witness.readUpgradedId() : walId);
-    witness.claimOwner();
-    witness.recordStart(
+    Witness.State end =
         segments.isEmpty()
             ? null
             : new Witness.State(
-                segments.getLast().header.startId(), segments.getLast().getEndPosition()),
-        startId);
+                segments.getLast().header.startId(), segments.getLast().getEndPosition());
+    witness.claimOwner();
+    witness.recordStart(end, startId);
     Witness.State state = witness.read();
     // A WAL that is ahead of the witness has run without it, as on another machine.
     Witness.State required = ownState != null ? ownState : state;
     boolean isBehind =
         required != null
             && (segments.isEmpty() || segments.getLast().getEndPosition() < required.position());
-    boolean hasLostData = !isIntact || isBehind;
+    boolean hasLostData =
+        !isIntact
+            || isBehind
+            || (walId != null && end != null && witness.lacksClientWrite(walId, end));
     long provenStartId =
         !hasLostData && state != null && isConfirmedBy(state) ? state.startId() : 0;
     if (hasLostData) {
@@ -112,6 +115,9 @@ final class WalRecovery {
       witness.recordUpgrade(newId);
     }
     Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement);
+    if (walId != null) {
+      witness.recordKnownClientWrite(walId, startId);
+    }
 
     var log = new SegmentLog(config.segmentSize(), addActiveSegment(startId, provenStartId));
     if (!isIntact) {

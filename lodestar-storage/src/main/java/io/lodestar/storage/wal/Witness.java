@@ -58,6 +58,11 @@ public final class Witness {
   /** A copy of this witness that is named by the {@link WalId}, and so is found from any path. */
   private @Nullable Witness copyById;
 
+  /** The end of the last client's write that any copy of the WAL has synced, at any path. */
+  private @Nullable Witness lastClientWrite;
+
+  private volatile long appendedClientWritePosition;
+  private long witnessedClientWritePosition;
   private volatile @Nullable ParticipationList participation;
   private @Nullable State lastState;
   private @Nullable DiskFile file;
@@ -233,7 +238,7 @@ public final class Witness {
   /**
    * Returns the furthest state of the WAL with {@code walId} at the path of its last start and at
    * this one, or null if it is unknown. A run at any other path may have been a trial of a copy,
-   * which leaves the original unproven, but must not make it unusable.
+   * which leaves the original only unproven. See {@link #lacksClientWrite} for the exception.
    */
   synchronized @Nullable State readStateById(WalId.@Nullable Value walId) throws IOException {
     if (walId == null) {
@@ -251,6 +256,51 @@ public final class Witness {
   }
 
   /**
+   * Returns whether a copy of the WAL that ends at {@code end} has synced a later client's write.
+   */
+  synchronized boolean lacksClientWrite(WalId.Value walId, State end) throws IOException {
+    State write = readRecord(findClientWriteRecord(walId));
+    if (write == null) {
+      return false;
+    }
+    // A WAL that has run by itself can have passed the position with other records.
+    State known = readRecord(findKnownWriteRecord(walId));
+    return end.position() < write.position()
+        || (write.startId() != end.startId()
+            && known != null
+            && known.startId() == end.startId()
+            && known.position() != computeCheck(write));
+  }
+
+  /** Records which client's write was the last one before the start {@code startId}. */
+  synchronized void recordKnownClientWrite(WalId.Value walId, long startId) throws IOException {
+    State write = readRecord(findClientWriteRecord(walId));
+    Witness known = findKnownWriteRecord(walId);
+    if (known != null) {
+      known.write(new State(startId, write == null ? 0 : computeCheck(write)));
+      known.close();
+    }
+  }
+
+  private static @Nullable State readRecord(@Nullable Witness record) throws IOException {
+    return record == null ? null : record.read();
+  }
+
+  /** The record has a witness's format, with the write's check value in place of the position. */
+  private @Nullable Witness findKnownWriteRecord(WalId.Value walId) {
+    return findOwnerRecord("%016x%08x-known".formatted(walId.id(), walId.pathHash()));
+  }
+
+  /** Takes effect with the {@link #write} that reaches {@code endPosition}. It does not block. */
+  void recordClientWrite(long endPosition) {
+    appendedClientWritePosition = endPosition;
+  }
+
+  private @Nullable Witness findClientWriteRecord(WalId.@Nullable Value walId) {
+    return walId == null ? null : findOwnerRecord("%016x-writes".formatted(walId.id()));
+  }
+
+  /**
    * Records {@code walId} as the successor of the owner's WALs without an id. The upgraded WAL must
    * have been proven, since a trial on a copy must not make the original count as lost.
    */
@@ -264,16 +314,19 @@ public final class Witness {
 
   /** Returns the id of the last {@link #recordUpgrade} since the boot, or null. */
   synchronized WalId.@Nullable Value readUpgradedId() throws IOException {
-    Witness upgrade = findUpgradeRecord();
-    State state = upgrade == null ? null : upgrade.read();
+    State state = readRecord(findUpgradeRecord());
     return state == null ? null : new WalId.Value(state.startId(), (int) state.position());
   }
 
   /** The record has a witness's format, with the path hash in place of the position. */
   private @Nullable Witness findUpgradeRecord() {
+    return findOwnerRecord("upgrade");
+  }
+
+  private @Nullable Witness findOwnerRecord(String suffix) {
     return disabled || ownerFile == null
         ? null
-        : new Witness(disk, ownerFile.resolveSibling(ownerFile.getFileName() + "-upgrade"));
+        : new Witness(disk, ownerFile.resolveSibling(ownerFile.getFileName() + "-" + suffix));
   }
 
   /**
@@ -285,6 +338,7 @@ public final class Witness {
   synchronized Set<Long> adoptWalId(WalId.@Nullable Value walId, boolean isReplacement)
       throws IOException {
     copyById = findCopyById(walId);
+    lastClientWrite = findClientWriteRecord(walId);
     if (walId == null || copyById == null || ownerFile == null) {
       return Set.of();
     }
@@ -307,12 +361,9 @@ public final class Witness {
   }
 
   private @Nullable Witness findCopyById(WalId.@Nullable Value walId) {
-    return disabled || ownerFile == null || walId == null
+    return walId == null
         ? null
-        : new Witness(
-            disk,
-            ownerFile.resolveSibling(
-                "%s-%016x%08x".formatted(ownerFile.getFileName(), walId.id(), walId.pathHash())));
+        : findOwnerRecord("%016x%08x".formatted(walId.id(), walId.pathHash()));
   }
 
   /** Returns null if the witness is absent or damaged. */
@@ -334,6 +385,11 @@ public final class Witness {
     }
     if (copyById != null) {
       copyById.write(state);
+    }
+    long clientWritePosition = Math.min(appendedClientWritePosition, state.position());
+    if (lastClientWrite != null && clientWritePosition > witnessedClientWritePosition) {
+      lastClientWrite.write(new State(state.startId(), clientWritePosition));
+      witnessedClientWritePosition = clientWritePosition;
     }
     if (disabled || revoked) {
       return;
@@ -392,6 +448,9 @@ public final class Witness {
   synchronized void close() throws IOException {
     if (copyById != null) {
       copyById.close();
+    }
+    if (lastClientWrite != null) {
+      lastClientWrite.close();
     }
     DiskFile openFile = file;
     file = null;

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WitnessTest {
   private static final UUID CLUSTER_ID = new UUID(1, 1);
@@ -255,21 +256,85 @@ class WitnessTest {
     assertThat(fixture.wal.hasLostData()).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(bug = "backup-from-before-move-serves", symptom = "the loss is not detected")
-  void backupFromBeforeMoveHasLostData() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"/shm/third", "/shm/data"})
+  void backupFromBeforeMoveHasLostData(String restoredPath) throws IOException {
     openAtOriginalPath();
     markCurrent(fixture);
     MemoryDisk backup = fixture.disk.copy();
     openAtPath("/shm/moved");
     markCurrent(fixture);
-    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
-    fixture.sync();
+    syncClientWrite();
+    MemoryDisk moved = fixture.disk;
 
     fixture.disk = backup;
-    openAtPath("/shm/third");
-
+    openAtPath(restoredPath);
     assertThat(fixture.wal.hasLostData()).as("the loss is not detected").isTrue();
+
+    fixture.disk = moved;
+    openAtPath("/shm/moved");
+    assertThat(fixture.wal.hasLostData()).as("the moved WAL has lost data").isFalse();
+  }
+
+  @Test
+  void backupThatHasPassedThePositionOfAClientWriteHasLostData() throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    MemoryDisk original = fixture.disk.copy();
+    for (int start = 0; start < 3; start++) {
+      openAtPath("/shm/copy");
+      markCurrent(fixture);
+    }
+    MemoryDisk backup = fixture.disk;
+    fixture.disk = original;
+    openAtOriginalPath();
+    markCurrent(fixture);
+    syncClientWrite();
+
+    fixture.disk = backup;
+    openAtPath("/shm/copy");
+
+    assertThat(fixture.wal.hasLostData()).isTrue();
+  }
+
+  @Test
+  void originalWithEveryClientWriteIsOnlyUnprovenAfterTrialOfItsCopy() throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    syncClientWrite();
+    MemoryDisk original = fixture.disk.copy();
+    openAtPath("/shm/copy");
+    fixture.appendEntries(fixture.wal.createGroup(2), 1, 10);
+    markCurrent(fixture);
+
+    fixture.disk = original;
+    openAtPath("/shm/moved");
+
+    assertThat(fixture.wal.hasLostData()).isFalse();
+  }
+
+  @Test
+  void walHasItsClientWriteAfterRestartsAndARunOnAnotherMachine() throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    syncClientWrite();
+    for (int start = 0; start < 3; start++) {
+      openAtOriginalPath();
+      assertThat(fixture.wal.isCurrent()).isTrue();
+    }
+    fixture.open(new Witness(new MemoryDisk(), Path.of("/shm/data")).withOwner(CLUSTER_ID, 1, 0));
+    markCurrent(fixture);
+
+    openAtOriginalPath();
+
+    assertThat(fixture.wal.hasLostData()).isFalse();
+  }
+
+  private void syncClientWrite() {
+    GroupLog group = fixture.wal.createGroup(1);
+    fixture.appendEntries(group, 1, 10);
+    group.recordClientWrite();
+    fixture.sync();
   }
 
   /** Appends to a copy of the WAL, and then opens the original again. */

@@ -55,6 +55,7 @@ public final class SimulatedNode {
 
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk witnessDisk = new MemoryDisk();
+  private String mountPoint = "";
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private MemoryDisk.FaultInjector diskFault = MemoryDisk.FaultInjector.NONE;
@@ -125,6 +126,7 @@ public final class SimulatedNode {
         });
     witnessDisk.setFaultInjector((_, _) -> checkAlive(started));
     MemoryDisk witnesses = witnessDisk;
+    String witnessPrefix = mountPoint;
     Map<String, String> allSettings = new TreeMap<>(settings);
     allSettings.put("node.id", Integer.toString(id));
     allSettings.put("address", getAddress(id).toString());
@@ -141,7 +143,8 @@ public final class SimulatedNode {
             new NodeResources(
                 started,
                 new DiskScheduler(started, disk),
-                path -> new Witness(witnesses, path),
+                path ->
+                    new Witness(witnesses, path.resolveSibling(witnessPrefix + path.getFileName())),
                 blobs.openStore()),
             cause -> {
               if (cause instanceof NodeRemovedException) {
@@ -188,6 +191,11 @@ public final class SimulatedNode {
     kill();
     powerLossPending = false;
     disk = replacement;
+  }
+
+  /** From the next start on, names the witnesses as if the data directory had another path. */
+  public void setMountPoint(String name) {
+    mountPoint = name;
   }
 
   /** Makes the node see {@code volume} at its blob location, at once and after restarts. */

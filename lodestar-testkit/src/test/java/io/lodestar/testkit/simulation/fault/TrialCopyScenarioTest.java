@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sole node's disk counts as old, because a copy of it has run at its path. */
+/** A sole node returns to its disk after a copy of it has run. */
 class TrialCopyScenarioTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 1, Map.of());
@@ -58,12 +60,56 @@ class TrialCopyScenarioTest {
     assertRefused(DiskRpcs.FORCE_CONFIRM_DISK);
   }
 
-  /** Returns the original disk. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "third"})
+  void backupFromBeforeMoveDoesNotServeWithoutLaterWrites(String restoredMountPoint) {
+    MemoryDisk backup = runTrial("moved");
+    workload.writeToEveryBucket();
+
+    node.setMountPoint(restoredMountPoint);
+    startNode(backup);
+
+    assertThat(node.listBuckets()).hasSize(4).noneMatch(Bucket::isLeader);
+  }
+
+  @Test
+  void backupFromBeforeMoveDoesNotServeWithoutLaterReaderCommit() {
+    MemoryDisk backup = runTrial("moved");
+    NamedReaders readers = workload.addClient(SimulatedCluster.TIMEOUT).getTable().getReaders();
+    simulation.await(
+        "the offsets are committed",
+        SimulatedCluster.TIMEOUT,
+        readers.commitOffsetsAsync("job", Map.of(0, 1L)));
+
+    node.setMountPoint("third");
+    startNode(backup);
+
+    assertRefused(DiskRpcs.CONFIRM_DISK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "third"})
+  void originalServesAfterTrialWithoutWritesAtAnotherPath(String finalMountPoint) {
+    MemoryDisk original = runTrial("trial");
+    simulation.runFor(Duration.ofMinutes(15));
+
+    node.setMountPoint(finalMountPoint);
+    startNode(original);
+
+    workload.verify();
+  }
+
   private MemoryDisk runTrial() {
+    return runTrial("");
+  }
+
+  /** Returns the original disk. */
+  private MemoryDisk runTrial(String mountPoint) {
     workload.writeToEveryBucket();
     simulation.runFor(Duration.ofSeconds(8));
     node.kill();
     MemoryDisk original = node.getDisk();
+    node.setMountPoint(mountPoint);
     startNode(original.copy());
     cluster.awaitHealthy();
     return original;
