@@ -4,7 +4,7 @@ package io.lodestar.raft;
  * Chooses the numbers of new epochs. A saved position names its epoch by number, so none may be
  * used twice, even by a replica whose log has missed earlier epochs. Each epoch needs another lost
  * node, so the count of lost nodes bounds the numbers that were used, apart from those of {@link
- * RaftReplica#requestEpoch}.
+ * RaftReplica#requestEpoch}. The driver requests another epoch if history knows the chosen number.
  */
 final class EpochNumbers {
   private static final int NUMBERS_PER_LOG = 10_000;

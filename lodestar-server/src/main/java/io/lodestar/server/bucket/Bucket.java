@@ -106,7 +106,7 @@ public final class Bucket implements StateMachine {
     appliedNanos = context.loop().getNanoTime();
     electionQueue = new ElectionQueue(context.loop());
     changelog = new BucketChangelog(this, context.clock());
-    historyGuard = new HistoryGuard(this, context.loop());
+    historyGuard = new HistoryGuard(this, context);
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
     keyStore = new KeyStore(context, table.getGroupId(bucket));
     byte[] durableState = index.getDurableState();
@@ -380,7 +380,7 @@ public final class Bucket implements StateMachine {
       leader.onApplied();
     }
     if (batch.changeCount() > 0) {
-      historyGuard.onChangesApplied(index);
+      historyGuard.onChangesApplied(index, batch.baseOffset());
       lagMeter.recordChanges(batch.baseOffset(), appliedNanos);
       context.listener().onChanges(changelog, batch);
     }
@@ -576,10 +576,10 @@ public final class Bucket implements StateMachine {
       epochStarter = null;
       leader = new BucketLeader(context, replica, state, rows, table, bucket);
       leader.startExpiry(getEntryAgeNanos());
-      hasKnownLeader = true;
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
-      historyGuard.compareLog();
+      historyGuard.onLeadershipGained(hasKnownLeader);
+      hasKnownLeader = true;
       proposeMissingFence();
       context.listener().onLeadershipChange(changelog);
       electionQueue.onLeaderElected();

@@ -47,6 +47,11 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
+  public boolean hasHistoryConflict() {
+    return bucket.getHistoryGuard().hasConflict();
+  }
+
+  @Override
   public boolean deferDuringElection(Runnable request) {
     boolean isDeferred = bucket.isElecting();
     if (isDeferred) {

@@ -49,6 +49,13 @@ public interface Changelog {
     return isLeader();
   }
 
+  /**
+   * Returns whether this replica leads with a log that history contradicts. It serves no reader.
+   */
+  default boolean hasHistoryConflict() {
+    return false;
+  }
+
   /** Returns the node id of the leader, or {@code NodeInfo.NO_NODE}. */
   int getLeaderId();
 

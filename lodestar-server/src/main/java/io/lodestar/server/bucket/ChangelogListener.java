@@ -16,6 +16,9 @@ public interface ChangelogListener {
   /** Called after {@link Changelog#isLeader} changed. */
   default void onLeadershipChange(Changelog changelog) {}
 
+  /** Called after each comparison that leaves {@link Changelog#hasHistoryConflict} true. */
+  default void onHistoryConflict(Changelog changelog) {}
+
   /** Called after {@link Changelog#isDropped} became true, possibly before {@link #onOpen}. */
   default void onDrop(Changelog changelog) {}
 

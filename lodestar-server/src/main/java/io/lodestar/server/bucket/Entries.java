@@ -36,6 +36,7 @@ import java.util.zip.CRC32C;
  *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog, byte mayLackEntries
  *               and the unreliable times of history (both from version 2); alone in its
  *               entry. Unless keepsLog is set, the bucket continues at historyEndOffset.
+ *               A varlong commonEndOffset follows if that is below historyEndOffset.
  *      FENCE    no field. The table was dropped, and no write follows.
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.

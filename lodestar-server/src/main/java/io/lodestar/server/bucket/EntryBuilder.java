@@ -171,6 +171,9 @@ final class EntryBuilder {
     records.writeBoolean(keepsLog);
     records.writeBoolean(mayLackEntries);
     historyTimes.write(records);
+    if (epoch.commonEndOffset() < epoch.historyEndOffset()) {
+      records.writeVarLong(epoch.commonEndOffset());
+    }
   }
 
   void addUnreliableTimes(UnreliableTimes times) {

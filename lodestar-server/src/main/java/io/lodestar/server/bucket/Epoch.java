@@ -10,7 +10,8 @@ import io.lodestar.core.bytes.ByteWriter;
  * @param historyEndOffset the end of history when the epoch started
  * @param commonEndOffset offsets from here on may name other changes than they did in the previous
  *     epoch, so a reader that was beyond it must fail. It is the end of the log if that was proven
- *     complete, and otherwise {@code historyEndOffset}.
+ *     complete, and otherwise {@code historyEndOffset}, or the first served change that differs
+ *     from history.
  */
 public record Epoch(int number, long historyEndOffset, long commonEndOffset) {
   static final Epoch FIRST = new Epoch(0, 0);

@@ -1,5 +1,7 @@
 package io.lodestar.server.bucket;
 
+import static io.lodestar.server.bucket.DivergenceSearch.NO_DIVERGENCE;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
@@ -12,6 +14,7 @@ final class EpochStarter {
   private final Changelog changelog;
   private final LogPosition position;
   private final int number;
+  private long divergenceOffset = NO_DIVERGENCE;
   private boolean cancelled;
 
   EpochStarter(
@@ -33,17 +36,46 @@ final class EpochStarter {
   }
 
   void start() {
+    if (replica.getCommittedConfiguration().epoch() == 0) {
+      // A restored table has no earlier log.
+      fenceHistory(NO_DIVERGENCE);
+    } else {
+      // A fence for the log's own epoch changes nothing, and tells what this log has missed.
+      context
+          .historyFence()
+          .fenceHistory(
+              changelog, changelog.getEpoch().number(), 0, NO_DIVERGENCE, this::checkNumber);
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  /** Another log may have used the number, and saved positions would not tell the epochs apart. */
+  private void checkNumber(HistoryFence.HistoryEnd end) {
+    if (cancelled) {
+      return;
+    }
+    if (end.lastEpoch() >= number) {
+      replica.requestEpoch(end.lastEpoch() + 1);
+    } else {
+      new DivergenceSearch(
+              changelog, context.historyFence(), end, () -> cancelled, this::fenceHistory)
+          .start();
+    }
+  }
+
+  private void fenceHistory(long foundDivergenceOffset) {
+    divergenceOffset = foundDivergenceOffset;
     context
         .historyFence()
         .fenceHistory(
             changelog,
             number,
             hasCompleteLog() ? position.endOffset() : 0,
+            divergenceOffset,
             this::compareWithHistory);
-  }
-
-  void cancel() {
-    cancelled = true;
   }
 
   /**
@@ -89,7 +121,7 @@ final class EpochStarter {
     if (!cancelled) {
       EntryBuilder entry = new EntryBuilder(position);
       entry.addEpoch(
-          new Epoch(number, end.offset()),
+          new Epoch(number, end.offset(), Math.min(end.offset(), divergenceOffset)),
           keepsLog,
           mayLackEntries(keepsLog),
           end.log().unreliableTimes());

@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.history.metadata.LogSummary;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Tells a bucket that starts a new {@link Epoch} where its history ends. */
@@ -8,8 +9,12 @@ public interface HistoryFence {
   /**
    * The exclusive end of a bucket's history, and the timestamp of its last change (0 if it has
    * none).
+   *
+   * @param lastEpoch the highest epoch that any replica has fenced history for
+   * @param commonEndOffset the lowest start of the recorded epochs after the requested one
    */
-  record HistoryEnd(long offset, long timestampMicros, LogSummary log) {}
+  record HistoryEnd(
+      long offset, long timestampMicros, LogSummary log, int lastEpoch, long commonEndOffset) {}
 
   /**
    * Stops the acceptance of ranges from earlier epochs, waits until the accepted ones are
@@ -18,7 +23,15 @@ public interface HistoryFence {
    *
    * @param completeEndOffset the end of the log if it has every change of the previous epoch; else
    *     0
+   * @param divergenceOffset the result of a {@link DivergenceSearch}
    */
   void fenceHistory(
-      Changelog changelog, int epoch, long completeEndOffset, Consumer<HistoryEnd> callback);
+      Changelog changelog,
+      int epoch,
+      long completeEndOffset,
+      long divergenceOffset,
+      Consumer<HistoryEnd> callback);
+
+  /** Gives the timestamp of history's change at {@code offset}, or none if it cannot be read. */
+  void readTimestamp(Changelog changelog, long offset, Consumer<OptionalLong> callback);
 }

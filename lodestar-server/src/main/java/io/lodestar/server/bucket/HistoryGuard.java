@@ -29,6 +29,7 @@ public final class HistoryGuard {
   private final Bucket bucket;
   private final Replica replica;
   private final EventLoop loop;
+  private final ChangelogListener listener;
   private Comparison comparison = Comparison.UNKNOWN;
   private @Nullable TieredEnd history;
   private long equalOffset;
@@ -37,6 +38,10 @@ public final class HistoryGuard {
   private long firstEndOffset = Long.MAX_VALUE;
 
   private boolean isReopened;
+
+  /** Whether this new replica leads with a log from a peer, and did so before it knew history. */
+  private boolean leadsCopiedLog;
+
   private boolean hasReadFailed;
   private long reportDeadlineNanos;
   private boolean isReading;
@@ -45,9 +50,15 @@ public final class HistoryGuard {
   /** The last entry whose changes an operator has allowed to be discarded, or -1. */
   private long discardableIndex = -1;
 
-  HistoryGuard(Bucket bucket, EventLoop loop) {
+  /** In {@link #unservedEpoch}, the first change applied after a member was declared lost. */
+  private long unservedOffset;
+
+  private int unservedEpoch = -1;
+
+  HistoryGuard(Bucket bucket, BucketContext context) {
     this.bucket = bucket;
-    this.loop = loop;
+    loop = context.loop();
+    listener = context.listener();
     replica = bucket.getReplica();
   }
 
@@ -72,9 +83,14 @@ public final class HistoryGuard {
     reportDeadlineNanos = loop.getNanoTime() + REPORT_TIMEOUT_NANOS;
   }
 
-  /** Returns whether a log from an earlier process waits for the first attempt to read history. */
+  /** Returns whether a reopened or copied log waits for the first attempt to read history. */
   public boolean awaitsFirstRead() {
-    return isReopened && history == null && !hasReadFailed;
+    return isInherited() && history == null && !hasReadFailed;
+  }
+
+  /** Like {@link #awaitsFirstRead}, but only for the log of a new replica. */
+  public boolean awaitsFirstReadForCopiedLog() {
+    return leadsCopiedLog && awaitsFirstRead();
   }
 
   /** Returns whether {@link #reportHistory} is needed even without untiered changes. */
@@ -112,24 +128,46 @@ public final class HistoryGuard {
     boolean isComparing =
         awaitsFirstRead()
             ? loop.getNanoTime() - reportDeadlineNanos < 0
-            : isReopened && isReading && comparison == Comparison.UNKNOWN;
+            : isInherited() && isReading && comparison == Comparison.UNKNOWN;
     return isComparing ? "the leader is comparing its log with history" : null;
   }
 
-  void onChangesApplied(long index) {
+  /** The first leader of a new table has no {@code hasPredecessor}, and need not wait. */
+  void onLeadershipGained(boolean hasPredecessor) {
+    leadsCopiedLog = !isReopened && hasPredecessor && history == null;
+    compareLog();
+  }
+
+  void onChangesApplied(long index, long baseOffset) {
     if (index > discardableIndex) {
       discardableIndex = -1;
     }
+    if (!bucket.isLeader()
+        && unservedEpoch != bucket.getEpoch().number()
+        && replica.hasLostMember()) {
+      unservedEpoch = bucket.getEpoch().number();
+      unservedOffset = baseOffset;
+    }
+  }
+
+  /** Excludes a tail that only the survivors of a declared loss have committed. */
+  long getServedEndOffset() {
+    return unservedEpoch == bucket.getEpoch().number() ? unservedOffset : bucket.getEndOffset();
   }
 
   /** Called when an epoch or a snapshot may have replaced the changes that were compared. */
   void resetComparison() {
     comparison = Comparison.UNKNOWN;
     equalOffset = 0;
+    unservedEpoch = -1;
     isConflictLogged = false;
   }
 
-  void compareLog() {
+  private boolean isInherited() {
+    return isReopened || leadsCopiedLog;
+  }
+
+  private void compareLog() {
     TieredEnd end = history;
     if (end == null || isReading) {
       return;
@@ -182,6 +220,7 @@ public final class HistoryGuard {
     if (history == null || !hasConflict()) {
       return;
     }
+    listener.onHistoryConflict(bucket.getChangelog());
     if (discardableIndex >= 0) {
       LOG.warn("Bucket {} continues from {} in a new epoch", bucket, history);
       discardableIndex = -1;

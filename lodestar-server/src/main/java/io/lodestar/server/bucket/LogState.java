@@ -264,6 +264,9 @@ final class LogState {
           sessions.restartKeyAges(nowNanos);
         }
         unreliableTimes = unreliableTimes.addAll(UnreliableTimes.read(record));
+        if (record.hasRemaining()) {
+          epoch = epoch.withCommonEndOffset(record.readVarLong());
+        }
       }
       sessionIndex = position.index();
     }

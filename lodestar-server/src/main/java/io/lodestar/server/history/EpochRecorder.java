@@ -56,7 +56,9 @@ final class EpochRecorder {
                 bucket,
                 new EpochHistory.Start(
                     request.epoch(),
-                    Math.max(request.completeEndOffset(), head.tiered().offsets()[bucket]))));
+                    Math.min(
+                        request.divergenceOffset(),
+                        Math.max(request.completeEndOffset(), head.tiered().offsets()[bucket])))));
     return starts.isEmpty() ? null : new HistoryUpdate.StartEpochs(starts);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
@@ -224,8 +225,13 @@ final class TablePublisher {
                 poll();
                 throw new RpcException(RpcError.UNAVAILABLE, request + " awaits its commit marker");
               }
+              EpochHistory recorded = requireNonNull(marked).head().listEpochs();
               return new HistoryFence.HistoryEnd(
-                  tiered.offsets()[bucket], tiered.timestamps()[bucket], tiered.getLog(bucket));
+                  tiered.offsets()[bucket],
+                  tiered.timestamps()[bucket],
+                  tiered.getLog(bucket),
+                  Math.max(state.getEpoch(bucket), recorded.getLastEpoch(bucket)),
+                  recorded.getCommonEndOffset(bucket, request.epoch()));
             });
   }
 

@@ -78,7 +78,8 @@ final class Services {
 
   /** Runs on the shard's loop, before any bucket opens. */
   Shard createShard(StorageOpener.ShardStorage storage) {
-    ShardTiering shardTiering = tiering.addShard(storage.loop());
+    ShardTiering shardTiering =
+        tiering.addShard(new ColdHistory(history.getReader(), rebuildExecutor, storage.loop()));
     var rebuilds =
         new RebuildService(
             node,

@@ -32,6 +32,11 @@ final class ChangelogListeners implements ChangelogListener {
   }
 
   @Override
+  public void onHistoryConflict(Changelog changelog) {
+    listeners.forEach(listener -> listener.onHistoryConflict(changelog));
+  }
+
+  @Override
   public void onDrop(Changelog changelog) {
     listeners.forEach(listener -> listener.onDrop(changelog));
   }

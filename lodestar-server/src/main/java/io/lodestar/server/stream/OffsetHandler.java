@@ -64,6 +64,10 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
   private static void findOffset(
       Changelog changelog, OffsetRequest request, CompletableFuture<BucketOffsets> answer) {
     LongConsumer reply = offset -> answer.complete(describeOffset(changelog, offset));
+    if (changelog.hasHistoryConflict()) {
+      reply.accept(Changelog.NOT_LEADER);
+      return;
+    }
     long timestampMicros = request.timestampMicros();
     switch (request.kind()) {
       case END -> changelog.confirmEndOffset(reply);

@@ -102,6 +102,11 @@ final class ShardForwarder implements ChangelogListener {
   }
 
   @Override
+  public void onHistoryConflict(Changelog changelog) {
+    endWatch(changelog, EventType.NOT_LEADER);
+  }
+
+  @Override
   public void onClose(Changelog changelog) {
     changelogs.remove(changelog.getGroupId());
     recentChanges.removeTail(changelog);
@@ -114,7 +119,7 @@ final class ShardForwarder implements ChangelogListener {
       closeFeed(feed, EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
     } else if (changelog.deferDuringElection(() -> retryWatch(feed))) {
       feedsAwaitingElection.add(feed);
-    } else if (!changelog.isLeader()) {
+    } else if (!changelog.isLeader() || changelog.hasHistoryConflict()) {
       closeFeed(feed, EventType.NOT_LEADER, changelog.getLeaderId());
     } else {
       TableInfo table = changelog.getTable();

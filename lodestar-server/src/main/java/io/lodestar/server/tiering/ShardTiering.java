@@ -1,6 +1,9 @@
 package io.lodestar.server.tiering;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
@@ -10,12 +13,14 @@ import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.HistoryGuard;
 import io.lodestar.server.context.ControllerClient;
 import io.lodestar.server.history.TieringRpcs;
+import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.tiering.TieringDelegator.Delegation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +37,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   private static final Logger LOG = LoggerFactory.getLogger(ShardTiering.class);
   static final int WAL_READ_BYTES = 1 << 20;
   private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long TIERED_END_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long FENCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
@@ -39,7 +45,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
    *
    * @param backlogs the led buckets with changes to write
    * @param untieredTableIds the tables whose replicas await a marker
-   * @param reopenedTableIds those of them that await the first read of history since a restart
+   * @param reopenedTableIds those of them that await their first read of history
    * @param groupIds all replicas, leaders and followers
    */
   record BacklogReport(
@@ -49,6 +55,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
       long[] groupIds) {}
 
   private final EventLoop loop;
+  private final ColdHistory history;
   private final ControllerClient controller;
   private final TieringBuffer buffer;
   private final long maxDeferralNanos;
@@ -67,10 +74,14 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
    *     file
    */
   ShardTiering(
-      EventLoop loop, ControllerClient controller, TieringBuffer buffer, long maxDeferralNanos) {
+      ColdHistory history,
+      ControllerClient controller,
+      TieringBuffer buffer,
+      long maxDeferralNanos) {
     this.buffer = buffer;
     this.maxDeferralNanos = maxDeferralNanos;
-    this.loop = loop;
+    this.history = history;
+    loop = history.loop();
     this.controller = controller;
   }
 
@@ -95,6 +106,9 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   public void onLeadershipChange(Changelog changelog) {
     buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
+    if (changelog.isLeader() && changelog.getHistoryGuard().awaitsFirstReadForCopiedLog()) {
+      requestTieredEnd(changelog);
+    }
   }
 
   @Override
@@ -107,13 +121,18 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   @Override
   public void fenceHistory(
-      Changelog changelog, int epoch, long completeEndOffset, Consumer<HistoryEnd> callback) {
+      Changelog changelog,
+      int epoch,
+      long completeEndOffset,
+      long divergenceOffset,
+      Consumer<HistoryEnd> callback) {
     var request =
         new TieringRpcs.FenceBucket(
             changelog.getTable().id(),
             changelog.getBucket(),
             epoch,
             completeEndOffset,
+            divergenceOffset,
             changelog.isDropped());
     controller
         .callLeader(TieringRpcs.FENCE_BUCKET, request, FENCE_TIMEOUT_NANOS)
@@ -127,9 +146,50 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
                         LOG.debug("{} is retried: {}", request, failure.getMessage());
                         loop.schedule(
                             FENCE_RETRY_NANOS,
-                            () -> fenceHistory(changelog, epoch, completeEndOffset, callback));
+                            () ->
+                                fenceHistory(
+                                    changelog,
+                                    epoch,
+                                    completeEndOffset,
+                                    divergenceOffset,
+                                    callback));
                       }
                     }));
+  }
+
+  @Override
+  public void readTimestamp(Changelog changelog, long offset, Consumer<OptionalLong> callback) {
+    TableInfo table = changelog.getTable();
+    var range = new OffsetRange(changelog.getBucket(), offset, offset + 1);
+    history
+        .callBlocking(
+            () -> {
+              try (var changes = history.reader().openIndex(table).openChanges(List.of(range))) {
+                return OptionalLong.of(requireNonNull(changes.readBatch()).timestampMicros());
+              }
+            })
+        .exceptionally(
+            failure -> {
+              LOG.warn(
+                  "Cannot compare offset {} of bucket {} with history: {}",
+                  offset,
+                  changelog,
+                  failure.toString());
+              return OptionalLong.empty();
+            })
+        .thenAccept(timestamp -> loop.execute(() -> callback.accept(timestamp)));
+  }
+
+  /** Writes wait for this answer, which the next poll would give only after up to a second. */
+  private void requestTieredEnd(Changelog changelog) {
+    TableInfo table = changelog.getTable();
+    int[] buckets = {changelog.getBucket()};
+    controller
+        .callLeader(
+            TieringRpcs.GET_TIERED_OFFSETS,
+            new TieringRpcs.GetTieredOffsets(table.id(), table.uuid(), buckets),
+            TIERED_END_TIMEOUT_NANOS)
+        .thenAccept(offsets -> advanceTieredOffsets(table, buckets, offsets));
   }
 
   /** Calls {@code callback} on the shard's loop. */

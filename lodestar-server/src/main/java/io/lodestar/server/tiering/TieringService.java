@@ -10,13 +10,13 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.parquet.ChangeEncoder;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.TieringRpcs;
+import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,18 +95,21 @@ public final class TieringService {
             TieringRpcs.START_ROUND, (request, _) -> requestRound(request.tableId()));
   }
 
-  /** Returns the listener and the fence for the shard on {@code shardLoop}. Thread-safe. */
-  public ShardTiering addShard(EventLoop shardLoop) {
+  /** Returns the listener and the fence for the shard of {@code shardHistory}. Thread-safe. */
+  public ShardTiering addShard(ColdHistory shardHistory) {
     var buffer =
         new TieringBuffer(
-            shardLoop,
+            shardHistory.loop(),
             encoderExecutor,
             encoders,
             node.memory().openAccount(MemoryPool.TIERING_BUFFER, node.self().shardCount()),
             (int) Math.min(ChangeEncoder.MAX_PAGE_BYTES, context.fileBytes() / MIN_PAGES_PER_FILE));
     var shard =
         new ShardTiering(
-            shardLoop, node.controller(), buffer, context.intervalNanos() / DEFERRALS_PER_INTERVAL);
+            shardHistory,
+            node.controller(),
+            buffer,
+            context.intervalNanos() / DEFERRALS_PER_INTERVAL);
     shards.add(shard);
     return shard;
   }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DiskRpcs.NodeReference;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -21,6 +23,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +53,7 @@ class LogBehindHistoryScenarioTest {
     acceptLoss(scenario);
     scenario.await(write);
     assertContinuesFromHistory(scenario, historyEndOffset);
+    assertEpochStart(scenario, historyEndOffset);
   }
 
   @ParameterizedTest
@@ -74,6 +78,7 @@ class LogBehindHistoryScenarioTest {
     scenario.waitForStatusText(WARNING);
     acceptLoss(scenario);
     assertContinuesFromHistory(scenario, historyEndOffset);
+    assertEpochStart(scenario, historyEndOffset - TIERED_WRITE_COUNT);
   }
 
   @ParameterizedTest
@@ -138,9 +143,40 @@ class LogBehindHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "forced-epoch-accepts-diverged-position",
-      symptom = "the change after a discarded one.*expected: null")
+  void newReplicaThatLeadsBeforeItsFirstComparisonTakesNoWrite() {
+    Scenario scenario = createScenario(3);
+    tierWritesAndRestoreDisks(scenario);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(SimulatedNode::start);
+    scenario.waitForStatusText(WARNING);
+    List<CompletableFuture<WriteRecord>> writes = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      writes.add(addClient(scenario).write(Scenario.addStock(1)));
+      scenario.runMillis(7);
+    }
+    SimulatedNode wiped = scenario.listFollowers().getLast();
+    SimulatedNode leader = scenario.awaitLeader();
+    wiped.replaceDisk(new MemoryDisk());
+    wiped.start();
+
+    scenario.simulation.runUntil(
+        "the new replica leads",
+        SimulatedCluster.TIMEOUT,
+        () -> {
+          if (wiped.hasIndex(scenario.groupId) && !scenario.getReplica(wiped).isRecovering()) {
+            scenario.getReplica(leader).transferLeadership(wiped.getId());
+          }
+          return wiped.listBuckets().stream().anyMatch(Bucket::isLeader);
+        });
+    assertThat(wiped.listBuckets().getFirst().getHistoryGuard().hasConflict())
+        .as("the conflict is known at the election")
+        .isFalse();
+    scenario.runMillis(3000);
+
+    assertThat(writes).as("the writes").noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
   void positionAfterADiscardedChangeIsRefused() {
     Scenario scenario = createScenario(3);
     long discardedOffset = divergeDuringBlobOutage(scenario);
@@ -150,12 +186,105 @@ class LogBehindHistoryScenarioTest {
     assertThat(readChange(scenario, discardedOffset + 1))
         .as("the change after a discarded one")
         .isNull();
+    assertThat(readChange(scenario, discardedOffset))
+        .as("the change after the last common one")
+        .isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8})
+  void epochStartsAtDivergenceThatPrecedesTheLastChangeOfHistory(int writeCount) {
+    Scenario scenario = createScenario(3);
+    scenario.workload.discardClients();
+    List<MemoryDisk> backups = copyDisks(scenario.cluster);
+    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    for (int count = 0; count < writeCount; count++) {
+      scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    }
+    List<MemoryDisk> divergedDisks = copyDisks(scenario.cluster);
+    restoreDisks(scenario, backups);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    tierWritesAndRestoreDisks(scenario, divergedDisks);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.waitForStatusText(WARNING);
+
+    acceptLoss(scenario);
+    scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+
+    assertEpochStart(scenario, divergenceOffset);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "forced-epoch-accepts-diverged-position",
-      symptom = "the change that conflicts with history.*expected: null")
+  void declaredLossStartsItsEpochAtTheDivergenceOfServedChanges() {
+    Scenario scenario = createScenario(3);
+    long discardedOffset = divergeDuringBlobOutage(scenario);
+    SimulatedNode leader = scenario.awaitLeader();
+    leader.destroy();
+
+    scenario.declareLost(leader);
+    scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+
+    assertEpochStart(scenario, discardedOffset);
+  }
+
+  @Test
+  void uncommittedChangeOfASurvivorRefusesNoPositionOfHistory() {
+    Scenario scenario = createScenario(3);
+    SimulatedNode survivor = scenario.awaitLeader();
+    List<SimulatedNode> others = scenario.listFollowers();
+    RecordingClient client = addClient(scenario);
+    scenario.await(client.write(Scenario.addStock(1)));
+    others.forEach(SimulatedNode::kill);
+    long lastIndex = scenario.getReplica(survivor).getLastIndex();
+    var unused = client.write(Scenario.addStock(100));
+    scenario.runMillis(200);
+    assertThat(scenario.getReplica(survivor).getLastIndex()).isGreaterThan(lastIndex);
+    survivor.kill();
+    scenario.workload.discardClients();
+    others.forEach(SimulatedNode::start);
+    for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
+      scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+    }
+    waitUntilTiered(scenario);
+    long historyEndOffset = listReplicas(scenario).getFirst().getEndOffset();
+
+    recoverFromSurvivor(scenario, survivor);
+
+    assertEpochStart(scenario, historyEndOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void survivorThatMissedForcedEpochsDoesNotReuseTheirNumbers(int forcedEpochCount) {
+    Scenario scenario = createScenario(3);
+    SimulatedNode survivor = scenario.cluster.getNodes().getLast();
+    MemoryDisk outdatedDisk = survivor.getDisk().copy();
+    for (int count = 0; count < forcedEpochCount; count++) {
+      tierWritesAndRestoreDisks(scenario);
+      scenario.cluster.getNodes().forEach(SimulatedNode::start);
+      scenario.waitForStatusText(WARNING);
+      acceptLoss(scenario);
+      scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+      waitUntilTiered(scenario);
+    }
+    int lostEpoch = listReplicas(scenario).getFirst().getEpoch().number();
+    scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    WriteRecord lost = scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    survivor.cutPower(/* keepsWitness= */ false);
+    survivor.replaceDisk(outdatedDisk);
+
+    recoverFromSurvivor(scenario, survivor);
+    scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+
+    assertThat(readChange(scenario, lost.offset() + 1, lostEpoch))
+        .as("the change after a lost one")
+        .isNull();
+    assertThat(readChange(scenario, lost.offset(), lostEpoch)).isNotNull();
+  }
+
+  @Test
   void conflictingBucketStreamsNoChangeThatHistoryLacks() {
     Scenario scenario = createScenario(3);
     long conflictingOffset = divergeDuringBlobOutage(scenario);
@@ -163,6 +292,10 @@ class LogBehindHistoryScenarioTest {
     assertThat(readChange(scenario, conflictingOffset))
         .as("the change that conflicts with history")
         .isNull();
+    var finder = new OffsetFinder(getContext(addClient(scenario).getTable()));
+    CompletableFuture<TablePosition> scanEnd = finder.findEndOffsets(List.of(0));
+    scenario.runMillis(5000);
+    assertThat(scanEnd).as("the end offsets of a scan").isNotDone();
   }
 
   /** Returns the offset of a write that history lacks, once the conflict is reported. */
@@ -176,10 +309,42 @@ class LogBehindHistoryScenarioTest {
     return write.offset();
   }
 
-  /** Resumes at {@code offset} of epoch 0. Returns null if the stream is refused or waits. */
+  /** Declares all other nodes lost, starts {@code survivor}, and waits for a write. */
+  private static void recoverFromSurvivor(Scenario scenario, SimulatedNode survivor) {
+    List<SimulatedNode> victims =
+        scenario.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    victims.forEach(SimulatedNode::destroy);
+    scenario.workload.discardClients();
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.network.resetConnections(survivor.getHostName(), 1);
+    survivor.start();
+    victims.forEach(scenario::declareLost);
+    scenario.runMillis(15_000);
+    assertThat(scenario.await(addClient(scenario).write(Scenario.addStock(1))).outcome())
+        .isEqualTo(WriteRecord.Outcome.APPLIED);
+  }
+
+  /** Checks where the replicas and history end the valid positions of epoch 0. */
+  private static void assertEpochStart(Scenario scenario, long expectedOffset) {
+    scenario.runMillis(1000);
+    assertThat(listReplicas(scenario))
+        .extracting(bucket -> bucket.getEpoch().commonEndOffset())
+        .containsOnly(expectedOffset);
+    var table = HistoryRpcs.TableReference.of(scenario.workload.getTable());
+    var history =
+        scenario.await(
+            getContext(scenario.workload.getAdminClient()).call(HistoryRpcs.GET_OFFSETS, table));
+    assertThat(history.epochs().getCommonEndOffset(0, 0)).isEqualTo(expectedOffset);
+  }
+
   private static @Nullable Change readChange(Scenario scenario, long offset) {
+    return readChange(scenario, offset, 0);
+  }
+
+  /** Resumes at {@code offset} of {@code epoch}. Returns null if the stream is refused or waits. */
+  private static @Nullable Change readChange(Scenario scenario, long offset, int epoch) {
     var position =
-        TablePosition.of(scenario.workload.getTable().uuid(), Map.of(0, offset), Map.of(0, 0));
+        TablePosition.of(scenario.workload.getTable().uuid(), Map.of(0, offset), Map.of(0, epoch));
     var options = StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(position));
     var opening = addClient(scenario).getTable().openStreamAsync(options);
     scenario.runMillis(5000);
@@ -215,18 +380,22 @@ class LogBehindHistoryScenarioTest {
   private static long tierWritesAndRestoreDisks(Scenario scenario, List<MemoryDisk> backups) {
     // Readers beyond the end of the backups would fail.
     scenario.workload.discardClients();
-    List<SimulatedNode> nodes = scenario.cluster.getNodes();
     for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
       scenario.await(addClient(scenario).write(Scenario.addStock(1)));
     }
     waitUntilTiered(scenario);
     long endOffset = listReplicas(scenario).getFirst().getEndOffset();
+    restoreDisks(scenario, backups);
+    return endOffset;
+  }
+
+  private static void restoreDisks(Scenario scenario, List<MemoryDisk> backups) {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
     for (SimulatedNode node : nodes) {
       node.cutPower(/* keepsWitness= */ false);
       node.replaceDisk(backups.get(nodes.indexOf(node)));
       scenario.network.resetConnections(node.getHostName(), 1);
     }
-    return endOffset;
   }
 
   private static void acceptLoss(Scenario scenario) {
@@ -245,7 +414,7 @@ class LogBehindHistoryScenarioTest {
     waitUntilTiered(scenario);
     for (Bucket bucket : listReplicas(scenario)) {
       assertThat(bucket.getEpoch().number()).isEqualTo(1);
-      assertThat(bucket.getEpoch().commonEndOffset()).isEqualTo(historyEndOffset);
+      assertThat(bucket.getEpoch().historyEndOffset()).isEqualTo(historyEndOffset);
     }
     assertThat(scenario.readStock(addClient(scenario)))
         .isEqualTo(TIERED_WRITE_COUNT + write.offset() + 1 - historyEndOffset);
