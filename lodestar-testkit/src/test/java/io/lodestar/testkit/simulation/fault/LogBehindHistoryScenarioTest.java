@@ -298,6 +298,41 @@ class LogBehindHistoryScenarioTest {
     assertThat(scanEnd).as("the end offsets of a scan").isNotDone();
   }
 
+  @Test
+  void conflictingTableCanBeDropped() {
+    Scenario scenario = createScenario(3);
+    divergeDuringBlobOutage(scenario);
+
+    scenario.await(
+        scenario
+            .workload
+            .getAdminClient()
+            .getAdmin()
+            .dropTableAsync(scenario.workload.getTable().name()));
+
+    assertThat(listReplicas(scenario)).allMatch(bucket -> !bucket.isLeader() || bucket.isFenced());
+  }
+
+  @Test
+  void divergenceSurvivesElectionsDuringTheEpochsStartAndARestart() {
+    Scenario scenario = createScenario(3);
+    long discardedOffset = divergeDuringBlobOutage(scenario);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    acceptLoss(scenario);
+    scenario.runMillis(3000);
+    assertThat(listReplicas(scenario)).allMatch(Bucket::isAwaitingEpoch);
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+
+    assertEpochStart(scenario, discardedOffset);
+  }
+
   /** Returns the offset of a write that history lacks, once the conflict is reported. */
   private static long divergeDuringBlobOutage(Scenario scenario) {
     tierWritesAndRestoreDisks(scenario);
