@@ -50,15 +50,19 @@ public final class EmbeddedDatabase implements AutoCloseable {
     }
   }
 
-  /** Sets a comma-separated list, and returns the previous one. */
-  String setDisabledOptimizers(String names) throws SQLException {
+  /** Adds to the comma-separated list of disabled optimizers, and returns the previous list. */
+  String disableOptimizers(String names) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       ResultSet setting = statement.executeQuery("SELECT current_setting('disabled_optimizers')");
       setting.next();
       String previousNames = setting.getString(1);
-      statement.execute("SET disabled_optimizers = '" + names + "'");
+      setDisabledOptimizers(previousNames.isEmpty() ? names : previousNames + "," + names);
       return previousNames;
     }
+  }
+
+  void setDisabledOptimizers(String names) throws SQLException {
+    execute("SET disabled_optimizers = '" + names + "'");
   }
 
   /** Returns a private copy of {@code pipe} with the same name, which exists until the close. */

@@ -83,9 +83,13 @@ public final class SqlCommand implements Callable<Integer> {
     var jsonInputs = new JsonInputs(database);
     var preparedQueries = new PreparedQueries();
     // A macro or a variable can supply the literal of another statement.
+    List<SqlText> sources = statements.stream().flatMap(SqlText::streamWithQueryStrings).toList();
+    boolean checksNestedValues =
+        sources.stream().anyMatch(NestedComparisons::mayHaveNestedConstant);
     boolean checksLiterals =
-        statements.stream()
-            .anyMatch(statement -> !QuotedLiterals.findCandidates(statement).isEmpty());
+        checksNestedValues
+            || sources.stream()
+                .anyMatch(source -> !QuotedLiterals.findCandidates(source).isEmpty());
     boolean hasDefinedPipe = false;
     for (int index = 0; index < statements.size(); index++) {
       SqlText statement = preparedQueries.expandStatement(statements.get(index));
@@ -99,6 +103,18 @@ public final class SqlCommand implements Callable<Integer> {
         exactStatement = copyPipes(database, statement);
       }
       hasDefinedPipe |= exactStatement.definesPipe();
+      String previousOptimizers = null;
+      if (checksNestedValues) {
+        StatementPlan plan =
+            hasDefinedPipe || exactStatement.mayReadPipe()
+                ? null
+                : StatementPlan.fetchPlan(database, exactStatement);
+        // PREPARE optimizes its query, but only EXECUTE has a plan.
+        if (statement.getToken(0).isAnyOf("PREPARE")
+            || NestedComparisons.mayRoundConstant(plan, sources)) {
+          previousOptimizers = database.disableOptimizers(NestedComparisons.ROUNDING_OPTIMIZER);
+        }
+      }
       exactStatement = jsonInputs.prepareStatement(exactStatement);
       if (!hasDefinedPipe) {
         exactStatement = TextExports.rewriteStatement(database, exactStatement);
@@ -115,6 +131,9 @@ public final class SqlCommand implements Callable<Integer> {
         runQuery(database, catalog, inputCheck, sql, index == 0 && !statement.mayReadPipe());
       }
       jsonInputs.finishStatement();
+      if (previousOptimizers != null) {
+        database.setDisabledOptimizers(previousOptimizers);
+      }
       if (statement.getToken(0).isAnyOf("EXPORT")) {
         DatabaseExports.correctScripts(statement);
       }

@@ -420,7 +420,6 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*stock")
   @ValueSource(
       strings = {
         "CREATE MACRO find_rows(x) AS TABLE WITH p AS (SELECT x AS bound) %s, p WHERE stock = bound; FROM find_rows('1.5')",
@@ -443,7 +442,6 @@ class SqlAndImportIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "sql-compares-tuples-inexactly", symptom = "Expected size: 1 but was: 0")
   void comparesAQuotedTimeInATupleByValue() {
     assertThat(
             runQuery(
@@ -454,14 +452,60 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(bug = "sql-compares-tuples-inexactly", symptom = "Expecting empty but was")
   @ValueSource(strings = {"(stock, price) = (2, '1.251')", "(stock, note) = (1.5, '1.50')"})
   void roundsNoConstantOfATuple(String condition) {
     assertThat(runQuery(ONE_ROW + "WHERE " + condition).out()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          (stock, note) = ('2.0', '1.50')                                | true
+          (stock, note) = (2, '1.5')                                     | false
+          (stock, note) > (1.5, '1.50')                                  | true
+          (stock, note) BETWEEN (1.5, '') AND (1.6, '2')                 | false
+          (stock, price) IN (('3', '1.25'), ('02', '1.250'))             | true
+          (stock, price) NOT IN ((2, '1.251'), (2, '1.249'))             | true
+          (stock, due) = (2, '2027-01-01 12:00')                         | false
+          (stock, due) = (2, TIMESTAMP '2027-01-01 12:00')               | false
+          (note, (stock, seen)) IN (('1.50', (2, '2027-1-1')))           | true
+          CASE (stock, note) WHEN (1.5, '1.50') THEN true ELSE false END | false
+          [stock] = [1.5]                                                | false
+          [stock, stock] = ['2.0', '2']                                  | true
+          [stock]::VARCHAR[] = ['2.0']                                   | false
+          {'a': stock} = {'a': 1.5}                                      | false
+          {'a': stock, 'b': note} = {'b': '1.50', 'a': '2.0'}            | true
+          """)
+  void comparesNestedValuesByElement(String condition, String expected) throws IOException {
+    Path csv = Files.writeString(directory.resolve("single.csv"), "id\n1\n");
+    for (String script :
+        List.of(
+            "SELECT %1$s AS holds %2$s",
+            "SELECT %1$s AS holds %2$s, '%3$s' GROUP BY %1$s",
+            "CREATE VIEW v AS SELECT %1$s AS holds %2$s; FROM v",
+            "CREATE VIEW v AS %2$s, '%3$s'; SELECT %1$s AS holds FROM v",
+            "PREPARE q AS SELECT count(*) = 1 AS holds %2$s WHERE %1$s; EXECUTE q")) {
+      String query = script.formatted(condition, ONE_ROW, csv);
+      assertThat(runQuery(query).getField("holds")).as(query).containsExactly(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s WHERE (stock, price) = (2, note)",
+        "%s, (SELECT (2, '1.250') AS pair) WHERE (stock, price) = pair",
+        "SET VARIABLE bound = '2.0'; %s WHERE (stock, 1) = (getvariable('bound'), 1)"
+      })
+  void refusesToCompareAnElementAsText(String script) {
+    assertThat(runCommand("sql", script.formatted(ONE_ROW)).expectExitCode(2).err())
+        .contains("tuple", "cast");
+  }
+
   @Test
-  @ExpectedFailure(bug = "sql-refuses-filtered-literal", symptom = "'1.5' would be rounded")
   void acceptsALiteralThatAFilterExcludes() {
     String query =
         "WITH p(k, x) AS (VALUES ('stock', '2'), ('price', '1.5'))"
@@ -470,6 +514,51 @@ class SqlAndImportIT {
     CliRun run = runCommand("sql", query);
     assertThat(run.err()).isEmpty();
     assertThat(run.getLines()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE stock = (SELECT x FROM p WHERE k = '%s')",
+        "JOIN p ON stock = p.x WHERE k LIKE '%s'",
+        ", '%2$s', p WHERE stock = x AND k = '%1$s'"
+      })
+  void refusesALiteralOnlyIfItPassesTheFilter(String ending) throws IOException {
+    Path csv = Files.writeString(directory.resolve("single.csv"), "id\n1\n");
+    String query = "WITH p(k, x) AS (VALUES ('stock', '2'), ('price', '1.5'))" + ONE_ROW + ending;
+    assertThat(runQuery(query.formatted("stock", csv)).getLines()).hasSize(1);
+    assertThat(runCommand("sql", query.formatted("price", csv)).expectExitCode(2).err())
+        .contains("'1.5' would be rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stock = bound::INT", "stock = round_text(bound)"})
+  void acceptsAnExplicitCastInATableMacro(String condition) {
+    String script =
+        "CREATE MACRO round_text(a) AS a::INT; CREATE MACRO find_rows(x) AS TABLE %s, (SELECT x AS bound) WHERE %s; FROM find_rows('1.5')";
+    assertThat(runQuery(script.formatted(ONE_ROW, condition)).getLines()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-refuses-filtered-literal", symptom = "'1.5' would be rounded")
+  void acceptsAJoinColumnWhoseLiteralAFilterExcludes() {
+    String query =
+        ONE_ROW
+            + "JOIN (VALUES ('stock', '2'), ('price', '1.5')) p(k, stock) USING (stock) WHERE k = 'stock'";
+    CliRun run = runCommand("sql", query);
+    assertThat(run.err()).isEmpty();
+    assertThat(run.getLines()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*true")
+  void roundsNoArgumentOfAMacroThatReadsCsv() throws IOException {
+    Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
+    String query =
+        "CREATE MACRO find_matches(x) AS TABLE SELECT stock = (SELECT x) FROM '%s'; FROM find_matches('1.5')"
+            .formatted(csv);
+    String output = runCommand("sql", query).out();
+    assertThat(output).withFailMessage("rounded comparison: %s", output).doesNotContain("true");
   }
 
   @Test
@@ -484,7 +573,6 @@ class SqlAndImportIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*true")
   void roundsNoLiteralOfAMacroBesideAViewOfCsv() throws IOException {
     Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
     String query =
