@@ -71,7 +71,7 @@ public final class SqlCommand implements Callable<Integer> {
   /** Runs the statements one at a time, because the analysis of each needs the earlier ones. */
   private void runScript(EmbeddedDatabase database, SqlCatalog catalog)
       throws IOException, SQLException {
-    List<SqlText> statements = SqlText.splitScript(query);
+    List<SqlText> statements = new ArrayList<>(SqlText.splitScript(query));
     if (statements.isEmpty() || hasSyntaxError(database)) {
       // Fails with DuckDB's message, before any statement has run.
       database.execute(query);
@@ -92,6 +92,9 @@ public final class SqlCommand implements Callable<Integer> {
                 .anyMatch(source -> !QuotedLiterals.findCandidates(source).isEmpty());
     boolean hasDefinedPipe = false;
     for (int index = 0; index < statements.size(); index++) {
+      if (statements.get(index).getToken(0).isAnyOf("IMPORT")) {
+        statements.addAll(index, DatabaseExports.expandImport(statements.remove(index)));
+      }
       SqlText statement = preparedQueries.expandStatement(statements.get(index));
       SqlText exactStatement = statement;
       if (checksLiterals && !hasDefinedPipe && !statement.getToken(0).isAnyOf("PREPARE")) {
@@ -115,7 +118,7 @@ public final class SqlCommand implements Callable<Integer> {
           previousOptimizers = database.disableOptimizers(NestedComparisons.ROUNDING_OPTIMIZER);
         }
       }
-      exactStatement = jsonInputs.prepareStatement(exactStatement);
+      exactStatement = rewriteInputs(database, jsonInputs, exactStatement);
       if (!hasDefinedPipe) {
         exactStatement = TextExports.rewriteStatement(database, exactStatement);
       }
@@ -138,6 +141,19 @@ public final class SqlCommand implements Callable<Integer> {
         DatabaseExports.correctScripts(statement);
       }
     }
+  }
+
+  private static SqlText rewriteInputs(
+      EmbeddedDatabase database, JsonInputs jsonInputs, SqlText statement)
+      throws IOException, SQLException {
+    CopyInput input = CopyInput.parseStatement(database, statement);
+    if (input == null) {
+      return JsonInputs.rewriteScans(statement);
+    }
+    if (input.format().matches(JsonInputs.JSON_FORMAT)) {
+      return jsonInputs.stageCopy(input);
+    }
+    return input.format().equals("csv") ? CsvInputs.rewriteCopy(database, input) : statement;
   }
 
   /** The analysis would consume a pipe, so the statement reads a copy of it. */

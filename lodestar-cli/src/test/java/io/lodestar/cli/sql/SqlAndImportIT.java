@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TimeZone;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -535,8 +536,9 @@ class SqlAndImportIT {
   @ValueSource(strings = {"stock = bound::INT", "stock = round_text(bound)"})
   void acceptsAnExplicitCastInATableMacro(String condition) {
     String script =
-        "CREATE MACRO round_text(a) AS a::INT; CREATE MACRO find_rows(x) AS TABLE %s, (SELECT x AS bound) WHERE %s; FROM find_rows('1.5')";
-    assertThat(runQuery(script.formatted(ONE_ROW, condition)).getLines()).hasSize(1);
+        "CREATE MACRO round_text(a) AS a::INT; CREATE MACRO find_rows(x) AS TABLE %s, (SELECT x AS bound) WHERE %s; FROM find_rows('1.5')"
+            .formatted(ONE_ROW, condition);
+    assertThat(runQuery(script).getLines()).hasSize(1);
   }
 
   @Test
@@ -688,9 +690,6 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(
-      bug = "sql-text-round-trip-changes-values",
-      symptom = "changed rows: .4.|changed rows: .3.")
   @ValueSource(
       strings = {
         "COPY saved TO '%1$s/saved.csv'; DELETE FROM saved; COPY saved FROM '%1$s/saved.csv'",
@@ -706,7 +705,6 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .1.")
   @ValueSource(strings = {"[code]", "{'code': code}"})
   void keepsNestedBytesThroughJson(String expression, @TempDir Path output) {
     String script =
@@ -720,6 +718,43 @@ class SqlAndImportIT {
             .formatted(expression, output.resolve("nested.json"));
     List<String> ids = runQuery(script).getField("id");
     assertThat(ids).withFailMessage("changed rows: %s", ids).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id,note/1,""/2,x             |                           | 1
+          1;""/2;NA                    | WITH CSV NULL AS 'NA'     | 1
+          "id","note"/"1",""/"2",      | (HEADER, store_rejects)   | 1
+          "id","note"/"1",""/"2","x"   |                           | 0
+          id,note/1,""/"",x            |                           | 0
+          id,note/1,""/2,              | (allow_quoted_nulls true) | 0
+          id,note/1,""/2,              | CSV FORCE NOT NULL note   | 2
+          """)
+  void infersWhetherAQuotedEmptyFieldIsNull(String lines, String options, String emptyCount)
+      throws IOException {
+    Path csv = Files.writeString(directory.resolve("notes.csv"), lines.replace('/', '\n'));
+    CliRun run =
+        runQuery(
+            "BEGIN; CREATE TABLE notes (id INT, note VARCHAR); COPY notes FROM '%s' %s; SELECT count(*) AS total, count(*) FILTER (note = '') AS empty FROM notes"
+                .formatted(csv, Objects.toString(options, "")));
+    assertThat(run.getField("total")).containsExactly("2");
+    assertThat(run.getField("empty")).containsExactly(emptyCount);
+  }
+
+  @Test
+  void unescapesNestedBytesInReadJson() throws IOException {
+    Path json =
+        Files.writeString(
+            directory.resolve("lists.json"), "{\"codes\": [\"A\\\\x00\"], \"raw\": \"é\"}");
+    CliRun run =
+        runQuery(
+            "SELECT hex(codes[1] || raw) AS bytes FROM read_json('%s', columns = {codes: 'BLOB[]', raw: 'BLOB'})"
+                .formatted(json));
+    assertThat(run.getField("bytes")).containsExactly("4100C3A9");
   }
 
   @Test
