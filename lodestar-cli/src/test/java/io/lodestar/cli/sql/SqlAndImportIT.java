@@ -746,6 +746,16 @@ class SqlAndImportIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .1.")
+  void keepsAnEmptyStringThroughReadCsv(@TempDir Path output) {
+    String script =
+        "COPY (SELECT 1 AS id, '' AS note) TO '%1$s'; FROM '%1$s' WHERE note IS DISTINCT FROM ''"
+            .formatted(output.resolve("notes.csv"));
+    List<String> ids = runQuery(script).getField("id");
+    assertThat(ids).withFailMessage("changed rows: %s", ids).isEmpty();
+  }
+
+  @Test
   void unescapesNestedBytesInReadJson() throws IOException {
     Path json =
         Files.writeString(
