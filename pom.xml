@@ -34,7 +34,7 @@
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
     <test.heap.options>-Xmx3g</test.heap.options>
-    <argLine>${test.heap.options} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
+    <argLine>${test.heap.options} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
     <!-- Records hold byte arrays on purpose. Asynchronous calls report through callbacks. The modules
          for Java 17 cannot use unnamed variables. -->
     <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:UnnamedVariable:OFF</errorprone.options>

@@ -82,7 +82,8 @@ final class HttpListener implements AutoCloseable {
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loops)
-            .channelFactory((ChannelFactory<ServerChannel>) DrainingServerChannel::new)
+            .channelFactory(
+                (ChannelFactory<ServerChannel>) () -> new DrainingServerChannel(clientTimeout))
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             // A client may close its output after the request, and still read the response.
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

@@ -1,0 +1,60 @@
+package io.lodestar.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.core.net.TransportConfig;
+import io.lodestar.core.runtime.Address;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class LostClientTest {
+  private static final int IPPROTO_IP = 0;
+  private static final int IP_MINTTL = 21;
+
+  @Test
+  void quietStreamEndsOnceItsClientAcknowledgesNothing() throws Exception {
+    var failure = new CompletableFuture<IOException>();
+    try (var endpoint =
+            new HttpEndpoint(
+                new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofSeconds(5), 32);
+        var client = SocketChannel.open(StandardProtocolFamily.INET)) {
+      endpoint.addHandler("/stream", call -> streamLines(call, failure));
+      endpoint.markStarted();
+      client.connect(new InetSocketAddress("127.0.0.1", endpoint.getPort()));
+      client.write(UTF_8.encode("GET /stream HTTP/1.1\r\n\r\n"));
+      assertThat(client.read(ByteBuffer.allocate(1000))).isPositive();
+      assertThat(failure).isNotDone();
+
+      // The socket drops every packet from now on, as if its machine were lost.
+      NativeSocketOptions.setOption(client, IPPROTO_IP, IP_MINTTL, 255);
+
+      assertThat(failure).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  /** The lines are too few to fill the send buffer, so no write blocks. */
+  private static void streamLines(HttpCall call, CompletableFuture<IOException> failure) {
+    try {
+      OutputStream body = call.openStream(200, "text/plain");
+      while (true) {
+        body.write(new byte[] {'\n'});
+        body.flush();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+      }
+    } catch (IOException e) {
+      failure.complete(e);
+    }
+  }
+}
