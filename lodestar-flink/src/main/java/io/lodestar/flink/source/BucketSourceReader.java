@@ -61,7 +61,11 @@ final class BucketSourceReader
       if (element.before() != null) {
         if (rules.join().admitRetraction(RowKind.UPDATE_BEFORE, isUnseen)) {
           rules.join().checkUpdate(element.before(), row);
-          emitRetraction(element.before(), isUnseen, element.timestampMillis(), output);
+          emitRetraction(
+              rules.join().lowerMetadata(element.before()),
+              isUnseen,
+              element.timestampMillis(),
+              output);
         } else {
           row.setRowKind(RowKind.INSERT);
         }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lodestar.client.Table;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.flink.annotation.Internal;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -173,6 +175,15 @@ public final class LodestarSource
         && metadata.get(index) != MetadataColumn.BUCKET;
   }
 
+  private ImmutableMap<Integer, MetadataColumn> findDifferingMetadata() {
+    int startIndex = binding.rowType().getFieldCount();
+    return IntStream.range(startIndex, startIndex + metadata.size())
+        .filter(this::differsInRetraction)
+        .boxed()
+        .collect(
+            ImmutableMap.toImmutableMap(field -> field, field -> metadata.get(field - startIndex)));
+  }
+
   @Internal
   public boolean startsWithSnapshot() {
     return mode == StartupMode.SNAPSHOT;
@@ -283,7 +294,7 @@ public final class LodestarSource
     // A job can resume with another startup mode than the one that planned its splits.
     return Optional.of(
         JobOperator.findSource(context)
-            .map(source -> RetractionRules.analyzeJob(source, binding, this::differsInRetraction))
+            .map(source -> RetractionRules.analyzeJob(source, binding, findDifferingMetadata()))
             .orElse(RetractionRules.NONE));
   }
 

@@ -21,6 +21,12 @@ final class MetadataConsumers {
   private final Map<RowKind, String> consumers = new EnumMap<>(RowKind.class);
   private final Map<Integer, String> groupingFields = new HashMap<>();
 
+  /** The name of a local aggregate that has only maxima of the metadata. */
+  private @Nullable String localMaximum;
+
+  /** Whether the metadata reaches an operator other than a projection or an aggregate. */
+  private boolean hasOtherReader;
+
   /**
    * What is known about an operator's output.
    *
@@ -39,6 +45,17 @@ final class MetadataConsumers {
             new Monotonicity(metadata, metadata, metadata),
             false,
             FieldLineage.forSource(metadata)));
+    if (localMaximum != null && hasOtherReader) {
+      consumers.putIfAbsent(RowKind.UPDATE_BEFORE, localMaximum);
+    }
+  }
+
+  /**
+   * Returns whether an update's retraction must have the least offset and timestamp. With the
+   * update's own, the two images would cancel each other in a local aggregate.
+   */
+  boolean needsLeastMetadata() {
+    return localMaximum != null;
   }
 
   /** Returns the name of such an operator for each kind of retraction that has one. */
@@ -87,6 +104,7 @@ final class MetadataConsumers {
       lineage =
           kind.endsWith("Assigner") || operator.getName().equals("Watermarks") ? lineage : null;
     }
+    hasOtherReader |= lineage == null || filter != Direction.CONSTANT;
     if (losesRetractions || filter == Direction.DECREASING || filter == Direction.UNKNOWN) {
       consumers.putIfAbsent(RowKind.UPDATE_BEFORE, operator.getName());
       consumers.putIfAbsent(RowKind.DELETE, operator.getName());
@@ -99,7 +117,7 @@ final class MetadataConsumers {
 
   /**
    * An update raises a maximum correctly if it changes only the metadata on which the maximum, its
-   * group and the filters depend. In a local aggregate, an update's two images cancel each other.
+   * group and the filters depend.
    */
   private void visitAggregate(JobOperator operator, Flow flow, boolean losesRetractions) {
     TrackedColumns input = flow.columns.differing();
@@ -116,7 +134,11 @@ final class MetadataConsumers {
             && !input.isReferencedBy(
                 text.replaceAll(
                     "\\bMAX(_RETRACT)?\\(" + flow.columns.increasing().toRegex() + "\\)", ""));
-    if (hasOnlyMaxima && flow.lineage != null && description.kind().equals("GroupAggregate")) {
+    boolean isLocal = description.kind().equals("LocalGroupAggregate");
+    if (hasOnlyMaxima
+        && flow.lineage != null
+        && (isLocal || description.kind().equals("GroupAggregate"))) {
+      localMaximum = isLocal ? operator.getName() : localMaximum;
       // Each maximum's expression includes its FILTER clause.
       List<String> maxima =
           description.getExpressions().stream().filter(input::isReferencedBy).toList();

@@ -53,6 +53,19 @@ record Monotonicity(TrackedColumns differing, TrackedColumns increasing, Tracked
           Pattern.compile("DATE_FORMAT\\((.*), " + ORDERED_FORMAT_LITERAL + "\\)"),
           Pattern.compile("UNIX_TIMESTAMP\\(CAST\\((.*) AS VARCHAR\\(\\d+\\)\\)\\)"));
 
+  private static final Pattern FLOOR = Pattern.compile("FLOOR\\((?<time>.*), (?<unit>[A-Z]+)\\)");
+
+  private static final List<Pattern> TRUNCATIONS =
+      List.of(FLOOR, Pattern.compile("EXTRACT\\((?<unit>YEAR|EPOCH), (?<time>.*)\\)"));
+
+  /** Matches the expressions whose result is not later than the group. */
+  private static final List<Pattern> EARLIER_TIMES =
+      List.of(
+          FLOOR,
+          Pattern.compile("CAST\\((?<time>.*) AS " + ORDERED_TYPE + "\\)"),
+          Pattern.compile("Reinterpret\\((?<time>.*)\\)"),
+          Pattern.compile("\\((?<time>.*) - \\d+:INTERVAL[A-Z ]*\\)"));
+
   /** Matches the current time or a later one, but not a truncated one such as today's midnight. */
   private static final Pattern CURRENT_TIME =
       Pattern.compile(
@@ -123,14 +136,31 @@ record Monotonicity(TrackedColumns differing, TrackedColumns increasing, Tracked
     boolean isUpperBound =
         CURRENT_TIME.matcher(greater).matches()
             || (isInclusive && greater.equals("CURRENT_DATE()") && less.endsWith(" AS DATE)"));
-    return isUpperBound && isPastTime(less)
+    return (isUpperBound && isPastTime(less)) || (isInclusive && truncatesBothTimes(greater, less))
         ? Direction.CONSTANT
         : findDirection(greater).combine(findDirection(less).negate());
   }
 
+  /** Returns whether the current time and a past one are truncated to the same unit. */
+  private boolean truncatesBothTimes(String greater, String less) {
+    return TRUNCATIONS.stream()
+        .anyMatch(
+            pattern -> {
+              Matcher current = pattern.matcher(greater);
+              Matcher past = pattern.matcher(less);
+              return current.matches()
+                  && past.matches()
+                  && current.group("unit").equals(past.group("unit"))
+                  && CURRENT_TIME.matcher(current.group("time")).matches()
+                  && isPastTime(past.group("time"));
+            });
+  }
+
   private boolean isPastTime(String expression) {
-    return expression.matches(
-        "((CAST|Reinterpret)\\()*" + pastTimes.toRegex() + "( AS " + ORDERED_TYPE + "|\\))*");
+    return expression.matches(pastTimes.toRegex())
+        || EARLIER_TIMES.stream()
+            .map(pattern -> pattern.matcher(expression))
+            .anyMatch(call -> call.matches() && isPastTime(call.group("time")));
   }
 
   private Direction applyFunction(String expression) {

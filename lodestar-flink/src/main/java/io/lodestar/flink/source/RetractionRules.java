@@ -11,9 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.UpdatableRowData;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     the rows of both inputs, so an insert of the unseen row precedes its retraction.
  * @param metadataConsumers by the kind of retraction, an operator that its metadata would mislead
  * @param groupingFields the fields that an update must not change
+ * @param leastMetadata by the field, the metadata that has its least value in an update's
+ *     retraction
  * @param randomFilter the name of an operator that drops retractions at random
  */
 record RetractionRules(
@@ -38,10 +40,12 @@ record RetractionRules(
     boolean insertsUnseen,
     ImmutableMap<RowKind, String> metadataConsumers,
     ImmutableList<GroupingField> groupingFields,
+    ImmutableMap<Integer, MetadataColumn> leastMetadata,
     @Nullable String randomFilter)
     implements SourceEvent {
   static final RetractionRules NONE =
-      new RetractionRules("", false, false, false, ImmutableMap.of(), ImmutableList.of(), null);
+      new RetractionRules(
+          "", false, false, false, ImmutableMap.of(), ImmutableList.of(), ImmutableMap.of(), null);
 
   /** A field that can move a row out of a group whose maximum of the metadata a consumer keeps. */
   record GroupingField(int index, LogicalType type, String consumer) implements Serializable {
@@ -52,12 +56,14 @@ record RetractionRules(
   }
 
   static RetractionRules analyzeJob(
-      JobOperator source, TableBinding binding, IntPredicate differsInRetraction) {
+      JobOperator source,
+      TableBinding binding,
+      ImmutableMap<Integer, MetadataColumn> differingMetadata) {
     Set<JobOperator> receivers = new HashSet<>();
     addReceiversOfUnseen(source, receivers);
     List<JobOperator.Output> edges =
         receivers.stream().flatMap(operator -> operator.getOutputs().stream()).toList();
-    var consumers = new MetadataConsumers(source, differsInRetraction);
+    var consumers = new MetadataConsumers(source, differingMetadata::containsKey);
     return new RetractionRules(
         binding.tableName(),
         edges.stream().anyMatch(RetractionRules::rejectsUnseen),
@@ -74,6 +80,7 @@ record RetractionRules(
                         binding.rowType().getTypeAt(field.getKey()),
                         field.getValue()))
             .collect(ImmutableList.toImmutableList()),
+        consumers.needsLeastMetadata() ? differingMetadata : ImmutableMap.of(),
         RandomFilters.findFilter(source).orElse(null));
   }
 
@@ -108,6 +115,16 @@ record RetractionRules(
         throw createMetadataFailure(field.consumer());
       }
     }
+  }
+
+  /** Returns the retraction to emit for an update. */
+  RowData lowerMetadata(RowData before) {
+    if (leastMetadata.isEmpty()) {
+      return before;
+    }
+    var row = new UpdatableRowData(before, before.getArity());
+    leastMetadata.forEach((field, column) -> row.setField(field, column.getValue(0, -1, 0)));
+    return row;
   }
 
   private InvalidJobStateException createMetadataFailure(String consumer) {

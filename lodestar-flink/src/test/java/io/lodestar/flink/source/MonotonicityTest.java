@@ -38,6 +38,16 @@ class MonotonicityTest {
       (t < (CAST(CURRENT_DATE() AS TIMESTAMP(3)) + 3600000:INTERVAL HOUR)) | DECREASING
       (t <= CAST(NOW() AS TIMESTAMP_WITH_LOCAL_TIME_ZONE(0))) | DECREASING
       (d <= NOW()) | DECREASING
+      (FLOOR(t, HOUR) <= NOW()) | CONSTANT
+      (FLOOR(CAST(t AS TIMESTAMP(3)), DAY) < LOCALTIMESTAMP()) | CONSTANT
+      (FLOOR(d, HOUR) <= NOW()) | DECREASING
+      (CEIL(t, HOUR) <= NOW()) | DECREASING
+      ((t - 3600000:INTERVAL HOUR) <= NOW()) | CONSTANT
+      ((t - -3600000:INTERVAL HOUR) <= NOW()) | DECREASING
+      (FLOOR(t, HOUR) <= FLOOR(NOW(), HOUR)) | CONSTANT
+      (FLOOR(t, HOUR) < FLOOR(NOW(), HOUR)) | DECREASING
+      (FLOOR(t, HOUR) <= FLOOR(NOW(), DAY)) | DECREASING
+      (EXTRACT(YEAR, t) <= EXTRACT(YEAR, NOW())) | CONSTANT
       (FLOOR(t, DAY) >= x) | INCREASING
       (((t / 10) > 3) OR (((t * 2) - 1) > x)) | INCREASING
       ((t * -2) > x) | UNKNOWN
