@@ -11,6 +11,6 @@ Only the first job that resumes the savepoint finds it. After a failure, a cance
 
 **Other attempts.** Rejected by reading: writing the rows before the snapshot needs a rollback if the savepoint fails, which is refused beside another writer. A condition on the row's version would skip a row that was never written.
 
-**Tests.** `SinkRecoveryIT.resumedJobKeepsUpdatesThatFollowedItsStop`. `rollbackToStopWritesItsReleasedRowsAgain` guards against skipping too much.
+**Tests.** `SinkRecoveryIT.resumedJobKeepsUpdatesThatFollowedItsStop`. `rollbackToStopWritesItsReleasedRowsAgain` guards against skipping too much. Its first form resumed the savepoint a second time, which skips nothing, so it passed without `invalidateEvidence`. It now rolls back after a failed drain of the first resumed job, and fails without that call.
 
 **Cost.** One more request per bucket at a stop. The protocol is unchanged.

@@ -128,6 +128,13 @@ class SinkRecoveryIT {
   /** Like a join, it has a result only in its first attempt, in which the savepoint fails. */
   private static final class FirstAttemptFilter extends RichFilterFunction<RowData>
       implements CheckpointedFunction {
+    /** The savepoint fails once the sink has this many rows. */
+    private final int rowCount;
+
+    FirstAttemptFilter(int rowCount) {
+      this.rowCount = rowCount;
+    }
+
     @Override
     public boolean filter(RowData row) {
       pauseEnd.complete(true);
@@ -136,8 +143,8 @@ class SinkRecoveryIT {
 
     @Override
     public void snapshotState(FunctionSnapshotContext context) throws IOException {
-      if (pauseEnd.isDone()) {
-        cluster.waitForRows("sink" + testIndex, Set.of(createRow(0, 1)));
+      if (pauseEnd.isDone() && !pausedTaskEnd.isDone()) {
+        cluster.waitForRows("sink" + testIndex, createRows(0, rowCount, 1));
         throw new IOException("the disk is full");
       }
     }
@@ -147,6 +154,23 @@ class SinkRecoveryIT {
       if (pauseEnd.isDone()) {
         pausedTaskEnd.complete(true);
       }
+    }
+  }
+
+  /** Completes {@link #pausedTask} at the last of the expected rows. */
+  private static final class CountingFilter extends RichFilterFunction<RowData> {
+    private int remainingCount;
+
+    CountingFilter(int rowCount) {
+      remainingCount = rowCount;
+    }
+
+    @Override
+    public boolean filter(RowData row) {
+      if (--remainingCount == 0) {
+        pausedTask.complete(getRuntimeContext());
+      }
+      return true;
     }
   }
 
@@ -448,8 +472,35 @@ class SinkRecoveryIT {
             Sets.union(Set.of(createRow(0, 2)), createRows(1, 10, 7)), settings);
   }
 
+  /** Only the first job that resumes a stop skips its rows, so the rollback is in that job. */
   @Test
-  void rollbackToStopWritesItsReleasedRowsAgain() {
+  void rollbackToStopWritesItsReleasedRowsAgain() throws Exception {
+    int rowCount = 40;
+    createRows(0, rowCount, 1).forEach(orders::upsertRow);
+    JobID job =
+        startCopy(
+            new CountingFilter(rowCount),
+            createSink().withBuffering(Buffering.CHECKPOINTS),
+            MANUAL_CHECKPOINTS);
+    pausedTask.get();
+    String savepoint = flink.stopWithSavepoint(job, false);
+    job =
+        startCopy(
+            new FirstAttemptFilter(rowCount + 1),
+            createSink().withBuffering(Buffering.CHECKPOINTS),
+            createResumeSettings(savepoint, 1));
+    orders.upsertRow(createRow(rowCount, 1));
+    pauseEnd.get();
+
+    flink.requestDrain(job);
+    pausedTaskEnd.get();
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, rowCount, 1));
+  }
+
+  @Test
+  void secondResumptionOfStopWritesItsReleasedRowsAgain() {
     createRows(0, 10, 1).forEach(orders::upsertRow);
     var settings = runJoinUntilStopReleases(createRows(0, 10, 1), MANUAL_CHECKPOINTS);
     orders.upsertRow(createRow(10, 1));
@@ -600,7 +651,7 @@ class SinkRecoveryIT {
   void restartAfterFailedDrainRevertsTheDrainedRows(boolean hasCheckpoint) throws Exception {
     JobID job =
         startCopy(
-            new FirstAttemptFilter(),
+            new FirstAttemptFilter(1),
             createSink().withBuffering(Buffering.CHECKPOINTS),
             MANUAL_CHECKPOINTS);
     if (hasCheckpoint) {
