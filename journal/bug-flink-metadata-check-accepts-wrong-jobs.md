@@ -14,7 +14,7 @@ Status: fixed.
 **Fix.** An upper bound is accepted only if it is not a truncated time, and the other operand is the metadata itself, not a later time that an earlier projection has derived. `CURRENT_DATE` is an inclusive bound of dates only.
 A maximum accepts updates only in a one-phase group aggregate that follows projections and filters, and only while no field changes on which its groups, filters or argument depend. The shortcut is gone: it also accepted joins and windows, where an update can move a row out of its group.
 
-**Tests.** `MonotonicityTest`, and in `UnsafeOptionsIT`: `maximumOfOffsetFailsOnlyAtUpdateOfColumnOnWhichItDepends` and `maximumOfOffsetInTwoPhasesOrAfterJoinFailsAtFirstUpdate`.
+**Tests.** `MonotonicityTest`, and in `UnsafeOptionsIT`: `maximumOfOffsetFailsOnlyAtUpdateOfColumnOnWhichItDepends` and `maximumOfOffsetAfterJoinFailsAtFirstUpdate`. Two phases were [accepted again later](bug-flink-two-phase-maximum-refused.md).
 Without the fix, three cases of the first fail because the job keeps running, and both of the second because the sink never gets its first row.
 
 **Cost.** Some right jobs fail too: a maximum after a join that no update affects, and one whose filtered column changes without changing the filter's result.

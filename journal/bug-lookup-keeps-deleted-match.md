@@ -6,6 +6,11 @@ Status: open.
 
 **Cause.** Flink repeats the lookup to retract a row, and drops a retraction without a match.
 
+**Partial fix.** If a retraction enters a lookup join and no record reaches the sink, `UnmatchedRetractions` passes its key directly to the sink's first operator. The buffer stores which keys are in the result, and deletes only those, so a key that never matched keeps another writer's row. This also covers a match that no longer passes a filter.
+It needs a sink whose key has the primary key of the input's table, and only projections, filters and synchronous lookup joins, in one operator chain.
+
+**What remains.** Other queries, `lookup.async`, disabled chaining, a statement set that writes the table twice, the plan of `none`, and rows that an earlier release wrote last. An aggregate or materializer needs the match's values, which only keyed state in the join could keep.
+
 **Other attempts.** Only the first was run; the others were rejected by reading Flink's source.
 
 | Option | Result |
@@ -17,4 +22,6 @@ Status: open.
 | A retraction padded with nulls | Wrong before a filter or an aggregate. |
 | Refusing the query | The lookup does not know whether its input has retractions, and the same join on a table without deletes is correct. |
 
-**Tests.** `RetractionIT.lookupJoinRetractsMatchThatWasDeleted` is the expected failure, and `lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted` tests the workaround. The reproduction still shows the bug.
+**Tests.** `RetractionIT.lookupJoinRetractsMatchThatWasDeleted`, and the tests `lookupJoinDeletes*` of `UnsafeOptionsIT`, failed without the fix. `RetractionIT.unchainedLookupJoinRetractsMatchThatWasDeleted` is the expected failure, and `lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted` tests the workaround.
+
+**Cost.** Such a job stores a flag for each key of its result, and writes it with each change. The join's function is wrapped by reflection.

@@ -3,6 +3,7 @@ package io.lodestar.flink;
 import com.google.common.collect.Streams;
 import java.lang.reflect.Field;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.flink.api.common.functions.RuntimeContext;
@@ -46,11 +47,16 @@ public final class TaskEnvironments {
         .getJobManagerManagedOperatorState();
   }
 
-  public static StreamOperator<?> getOperator(StreamingRuntimeContext context) {
+  public static List<StreamOperator<?>> listChainedOperators(RuntimeContext context) {
     var chain =
         (OperatorChain<?, ?>) readField(StreamTask.class, "operatorChain", getStreamTask(context));
     return Streams.stream(chain.getAllOperators())
         .<StreamOperator<?>>map(StreamOperatorWrapper::getStreamOperator)
+        .toList();
+  }
+
+  public static StreamOperator<?> getOperator(StreamingRuntimeContext context) {
+    return listChainedOperators(context).stream()
         .filter(operator -> operator.getOperatorID().equals(getOperatorId(context)))
         .findFirst()
         .orElseThrow();

@@ -383,9 +383,14 @@ class RetractionIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "lookup-keeps-deleted-match", symptom = "the rows of the deleted orders")
   void lookupJoinRetractsMatchThatWasDeleted() {
     checkRetractionOfDeletedMatch(Map.of());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "lookup-keeps-deleted-match", symptom = "the rows of the deleted orders")
+  void unchainedLookupJoinRetractsMatchThatWasDeleted() {
+    checkRetractionOfDeletedMatch(Map.of("pipeline.operator-chaining.enabled", "false"));
   }
 
   @Test

@@ -16,10 +16,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.functions.ScalarFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,10 +43,19 @@ class UnsafeOptionsIT {
       " FROM orders /*+ OPTIONS('scan.startup.mode' = 'latest') */";
   private static final String COUNT_FROM_LATEST =
       "SELECT sku, CAST(COUNT(*) AS INT)" + FROM_LATEST + " GROUP BY sku";
+  private static final String MATERIALIZER_STRATEGY =
+      "table.exec.sink.upsert-materialize-strategy.type";
+  private static final Map<String, String> MINI_BATCHES =
+      Map.of(
+          "table.exec.mini-batch.enabled", "true",
+          "table.exec.mini-batch.allow-latency", "100ms",
+          "table.exec.mini-batch.size", "100");
   private static final Row FIRST_ROW = createRow(1, 1);
 
   /** The last order. Each query maps it to a row with the same id. */
   private static final Row LAST_ROW = createRow(9, 9);
+
+  private static final Set<Integer> RECORDED_IDS = ConcurrentHashMap.newKeySet();
 
   private static TestCluster cluster;
   private static FlinkCluster flink;
@@ -53,6 +64,14 @@ class UnsafeOptionsIT {
   private Table orders;
   private Table products;
   private Table sink;
+
+  /** Returns {@code sku}. Arguments from both inputs keep the call after a join. */
+  public static final class RecordId extends ScalarFunction {
+    public Integer eval(Integer id, Integer sku) {
+      RECORDED_IDS.add(id);
+      return sku;
+    }
+  }
 
   @BeforeAll
   static void startClusters(@TempDir Path directory) throws Exception {
@@ -69,6 +88,7 @@ class UnsafeOptionsIT {
   @BeforeEach
   void createTables() {
     testIndex++;
+    RECORDED_IDS.clear();
     orders = createTable("orders");
     products = createTable("products");
     sink = createTable("sink");
@@ -87,6 +107,44 @@ class UnsafeOptionsIT {
     orders.upsertRow(createRow(1, 2));
 
     assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
+  }
+
+  /** Order 4 never has a match, and another writer has its key. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "p.sku" + LOOKUP_JOIN,
+        "9 / p.sku * p.sku" + LOOKUP_JOIN + " WHERE p.sku + o.id < 20",
+        "q.sku" + LOOKUP_JOIN + " JOIN products FOR SYSTEM_TIME AS OF o.now q ON q.id = p.sku"
+      })
+  void lookupJoinDeletesOnlyItsOwnRowsThatLostTheirMatchAlsoAfterRescaling(String columnAndJoin) {
+    String query = "SELECT o.id, " + columnAndJoin;
+    Row otherRow = createRow(4, 7);
+    sink.upsertRow(otherRow);
+    List.of(createRow(4, 4), createRow(2, 1), createRow(3, 1)).forEach(orders::upsertRow);
+    JobID job = startJob(query);
+    List.of(1, 2, 3).forEach(this::waitForSinkRow);
+    job = resumeJob(query, flink.stopWithSavepoint(job, false));
+
+    products.deleteRow(Row.of("id", 1));
+    orders.deleteRow(Row.of("id", 1));
+    orders.upsertRow(createRow(2, 5));
+    orders.upsertRow(createRow(3, 9));
+    orders.upsertRow(createRow(4, 5));
+    orders.deleteRow(Row.of("id", 4));
+
+    assertThat(drainJob(job)).containsOnly(createRow(3, 9), otherRow, LAST_ROW);
+  }
+
+  @Test
+  void lookupJoinDeletesRowWhoseMatchNoLongerPassesTheFilter() {
+    JobID job = startJob("SELECT o.id, p.sku" + LOOKUP_JOIN + " WHERE p.sku < 10");
+    waitForSinkRow(1);
+
+    products.upsertRow(createRow(1, 10));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsOnly(LAST_ROW);
   }
 
   @Test
@@ -137,6 +195,8 @@ class UnsafeOptionsIT {
         "SELECT id, sku FROM changes WHERE change_offset >= 0 AND sku <> 5",
         "SELECT id, sku FROM timed_changes WHERE YEAR(changed_at) >= 2001 AND changed_at + INTERVAL '1' DAY > NOW()",
         "SELECT id, sku FROM timed_changes WHERE changed_at BETWEEN NOW() - INTERVAL '1' DAY AND NOW() + INTERVAL '1' MINUTE",
+        "SELECT id, sku FROM timed_changes WHERE FLOOR(changed_at TO HOUR) <= NOW() + INTERVAL '1' MINUTE",
+        "SELECT id, sku FROM timed_changes WHERE FLOOR(changed_at TO DAY) <= FLOOR(NOW() + INTERVAL '1' MINUTE TO DAY) AND changed_at - INTERVAL '1' HOUR < NOW()",
         "SELECT id, sku FROM timed_changes WHERE DATE_FORMAT(changed_at, 'yyyy-MM') > '2001' AND TIMESTAMPDIFF(DAY, CAST(changed_at AS TIMESTAMP(3)), LOCALTIMESTAMP) < 3",
         "SELECT c.id, p.sku FROM changes c JOIN products p ON p.id = c.sku AND c.change_offset + 9 >= p.sku",
         "SELECT id, sku FROM timed_changes WHERE changed_at > TIMESTAMP '2001-01-01 00:00:00'",
@@ -444,18 +504,48 @@ class UnsafeOptionsIT {
     assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
   }
 
+  @Test
+  void maximumOfOffsetAfterJoinFailsAtFirstUpdate() {
+    JobID job =
+        startJob(
+            "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes c JOIN products p ON p.id = c.sku ON CONFLICT DO DEDUPLICATE");
+    waitForSinkRow(1);
+
+    orders.upsertRow(FIRST_ROW);
+
+    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"", " c JOIN products p ON p.id = c.sku"})
-  void maximumOfOffsetInTwoPhasesOrAfterJoinFailsAtFirstUpdate(String join) {
+  @ValueSource(
+      strings = {
+        "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes",
+        "SELECT sku, CAST(MAX(change_offset) AS INT) FROM changes GROUP BY sku"
+      })
+  void maximumOfOffsetInTwoPhasesAcceptsUpdatesButNoDelete(String query) {
+    orders.upsertRow(createRow(2, 1));
+    JobID job = submitStatement(formatInsert(query + " ON CONFLICT DO DEDUPLICATE"), MINI_BATCHES);
+
+    for (int offset = 2; offset < 6; offset++) {
+      cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, offset - 1)));
+      orders.upsertRow(createRow(1 + offset / 4, 1));
+    }
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 5)));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+  }
+
+  /** The statements share a source, and the second would get retractions with the least offset. */
+  @Test
+  void maximumOfOffsetInTwoPhasesBesideOtherReaderFailsAtFirstUpdate() {
     JobID job =
         submitStatement(
-            formatInsert(
-                "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes%s ON CONFLICT DO DEDUPLICATE"
-                    .formatted(join)),
-            Map.of(
-                "table.exec.mini-batch.enabled", String.valueOf(join.isEmpty()),
-                "table.exec.mini-batch.allow-latency", "100ms",
-                "table.exec.mini-batch.size", "100"));
+            "EXECUTE STATEMENT SET BEGIN %s; INSERT INTO products SELECT id, CAST(change_offset AS INT) FROM changes; END"
+                .formatted(
+                    formatInsert(
+                        "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes ON CONFLICT DO DEDUPLICATE")),
+            MINI_BATCHES);
     waitForSinkRow(1);
 
     orders.upsertRow(FIRST_ROW);
@@ -508,22 +598,116 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).containsOnly(LAST_ROW);
   }
 
-  /** The second query retracts another value than the first has stored, as earlier releases did. */
-  @Test
-  @ExpectedFailure(bug = "flink-savepoint-has-retracted-rows", symptom = STALE_ROW)
-  void rowWhoseRetractionWasDroppedBeforeSavepointDoesNotReturn() {
+  /** Before another connector's sink, Flink's materializer acts as in earlier releases. */
+  @ParameterizedTest
+  @CsvSource({"LEGACY, 9", "LEGACY, 1", "MAP, 9", "ADAPTIVE, 1"})
+  void jobFailsBeforeRowReturnsThatEarlierReleaseKept(String strategy, int updatedSku) {
+    sink = cluster.createTable("wide_sink" + testIndex, "id INT, sku INT, nonce INT", "id");
     String query =
-        "SELECT o.id, p.sku * (%s) FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
-    JobID job = startJob(query.formatted("p.sku"));
-    waitForSinkRow(1);
-    job = resumeJob(query.formatted("p.sku + 1"), flink.stopWithSavepoint(job, false));
-    orders.upsertRow(createRow(1, 9));
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 90)));
-    job = resumeJob(query.formatted("RAND_INTEGER(1)"), flink.stopWithSavepoint(job, false));
+        " SELECT o.id, record_id(o.id, p.sku), RAND_INTEGER(2000000000 + p.sku) FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
+    Map<String, String> settings = new HashMap<>(Map.of(MATERIALIZER_STRATEGY, strategy));
+    settings.put("parallelism.default", "1");
+    JobID job = submitStatement("INSERT INTO foreign_sink" + query, settings);
+    orders.upsertRow(createRow(2, 9));
+    waitForRecordedIds(Set.of(1, 2));
+    orders.upsertRow(createRow(1, updatedSku));
+    orders.upsertRow(createRow(3, 1));
+    waitForRecordedIds(Set.of(3));
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+    // The marks must outlast the first savepoint of this release.
+    job = submitStatement(formatInsert(query), settings);
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+    settings.put("parallelism.default", "2");
+    job = submitStatement(formatInsert(query), settings);
+    // A key with one restored row still accepts updates.
+    orders.upsertRow(createRow(2, 1));
+    waitForSinkRow(2);
 
     orders.deleteRow(Row.of("id", 1));
 
-    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW, createRow(1, 90));
+    assertThat(flink.waitForFailure(job)).contains("an earlier release has kept retracted rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LEGACY   | orders WHERE sku < 5 UNION ALL SELECT id, sku FROM orders WHERE sku >= 5
+          MAP      | orders WHERE sku < 5 UNION ALL SELECT id, sku FROM orders WHERE sku >= 5
+          VALUE    | orders UNION ALL SELECT id, sku FROM orders WHERE sku >= 1
+          ADAPTIVE | orders UNION ALL SELECT id, sku FROM products WHERE sku > 9
+          LEGACY   | orders JOIN (SELECT sku product FROM products) ON sku = product
+          LEGACY   | changes WHERE change_offset >= 0 AND sku < 5 UNION ALL SELECT id, sku FROM changes WHERE sku >= 5
+          """)
+  void materializerDeletesRowsOfFormerExpression(String strategy, String from) {
+    String statement =
+        formatInsert("SELECT id, sku * %d FROM " + from + " ON CONFLICT DO DEDUPLICATE");
+    List.of(2, 3).forEach(id -> orders.upsertRow(createRow(id, 1)));
+    Map<String, String> settings = new HashMap<>(Map.of(MATERIALIZER_STRATEGY, strategy));
+    settings.put("parallelism.default", "1");
+    JobID job = submitStatement(statement.formatted(2), settings);
+    List.of(1, 2, 3).forEach(this::waitForSinkRow);
+    // The second resumption has no edit, and rescales.
+    for (String parallelism : List.of("1", "2")) {
+      settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+      settings.put("parallelism.default", parallelism);
+      job = submitStatement(statement.formatted(3), settings);
+    }
+
+    orders.deleteRow(Row.of("id", 1));
+    orders.upsertRow(createRow(2, 9));
+    orders.deleteRow(Row.of("id", 2));
+
+    assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsOnly(3, 9);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "flink-edited-conflict-clause-keeps-deleted-rows", symptom = STALE_ROW)
+  void materializerThatKeepsTheFirstRowDeletesRowOfFormerExpression() {
+    String query = "SELECT sku, record_id(id, id) * %d FROM timed_changes ON CONFLICT DO NOTHING";
+    JobID job = startJob(query.formatted(2));
+    waitForRecordedIds(Set.of(1));
+    job = resumeJob(query.formatted(3), flink.stopWithSavepoint(job, false));
+
+    orders.deleteRow(Row.of("id", 1));
+    orders.upsertRow(LAST_ROW);
+    waitForRecordedIds(Set.of(9));
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink.getInfo().name()))
+        .contains(createRow(9, 27))
+        .as("the final rows")
+        .doesNotContain(createRow(1, 2));
+  }
+
+  @Test
+  void materializerFailsAtAmbiguousRetractionOfFormerExpression() {
+    String query = "SELECT sku, id * %d FROM orders ON CONFLICT DO DEDUPLICATE";
+    JobID job = startJob(query.formatted(2));
+    waitForSinkRow(1);
+    orders.upsertRow(createRow(2, 1));
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 4)));
+    job = resumeJob(query.formatted(3), flink.stopWithSavepoint(job, false));
+
+    orders.deleteRow(Row.of("id", 2));
+
+    assertThat(flink.waitForFailure(job)).contains("its query was edited");
+  }
+
+  /** The retraction belongs to a row that the former filter has dropped. */
+  @Test
+  void materializerKeepsOtherRowOfKeyAfterEditOfFilter() {
+    String query = "SELECT sku, id * 2 FROM orders WHERE id + 1 <> %d ON CONFLICT DO DEDUPLICATE";
+    orders.upsertRow(createRow(2, 1));
+    orders.upsertRow(createRow(3, 3));
+    JobID job = startJob(query.formatted(3));
+    List.of(1, 3).forEach(this::waitForSinkRow);
+    job = resumeJob(query.formatted(0), flink.stopWithSavepoint(job, false));
+
+    orders.deleteRow(Row.of("id", 2));
+
+    assertThat(drainJob(job)).containsOnly(createRow(1, 2), createRow(3, 6), createRow(9, 18));
   }
 
   /** With filters on the key, no row moves, and the planner can drop retractions. */
@@ -589,17 +773,27 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).containsOnly(FIRST_ROW, createRow(3, 3), LAST_ROW);
   }
 
-  /** Without a buffer timeout, the writer gets all changes of one branch before the other's. */
+  @Test
+  void unionWithPlanOfUnbufferedSavepointKeepsMovedRowsBesideOtherSink() {
+    checkMoveBesideOtherSink("SELECT id, sku FROM orders");
+  }
+
   @Test
   @ExpectedFailure(
       bug = "flink-unbuffered-union-deletes-moved-row",
       symptom = "the rows after the move")
-  void unionWithPlanOfUnbufferedSavepointKeepsMovedRowsBesideOtherSink() {
+  void unionWithPlanOfUnbufferedSavepointKeepsMovedRowsBesideDeeperSink() {
+    checkMoveBesideOtherSink(
+        "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, p.sku * 0 + o.sku FROM orders o LEFT JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.id = o.sku - o.sku + 1");
+  }
+
+  /** Without a buffer timeout, the writer gets all changes of one branch before the other's. */
+  private void checkMoveBesideOtherSink(String otherQuery) {
     String copyName = createTable("copy").getInfo().name();
     JobID job =
         submitWithUnbufferedPlan(
             formatUnbufferedUnion(
-                "sku < 5", "sku >= 5", "INSERT INTO " + copyName + " SELECT id, sku FROM orders;"),
+                "sku < 5", "sku >= 5", "INSERT INTO " + copyName + " " + otherQuery + ";"),
             Map.of("execution.buffer-timeout.enabled", "false"));
     orders.upsertRow(createRow(2, 7));
     cluster.waitForRows(copyName, Set.of(FIRST_ROW, createRow(2, 7)));
@@ -719,6 +913,130 @@ class UnsafeOptionsIT {
     orders.deleteRow(Row.of("id", 1));
 
     assertThat(drainJob(job)).containsOnly(LAST_ROW);
+  }
+
+  /** The second branch has the parallelism 1, and the union that of the first. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXECUTE STATEMENT SET BEGIN %1$s %2$s; %1$s %3$s; END",
+        "%1$s %2$s UNION ALL %3$s ON CONFLICT DO DEDUPLICATE",
+        "%1$s SELECT id, ABS(sku) FROM (%2$s UNION ALL %3$s) WHERE id + sku <> -1 ON CONFLICT DO DEDUPLICATE"
+      })
+  void unionKeepsOrderOfBranchWithOtherParallelism(String statement) {
+    JobID job =
+        submitStatement(
+            statement.formatted(
+                formatInsert(""),
+                "SELECT id, sku FROM orders WHERE sku = 9",
+                "SELECT id, sku FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY sku DESC) rn FROM orders WHERE sku <> 9) WHERE rn <= 2"),
+            Map.of("parallelism.default", "3", "table.exec.sink.require-on-conflict", "false"));
+
+    IntStream.range(100, 300).forEach(id -> orders.upsertRow(createRow(id, id)));
+
+    assertThat(drainJob(job)).containsOnly(createRow(298, 298), createRow(299, 299), LAST_ROW);
+  }
+
+  /** With the hint, Flink does not merge the sinks. */
+  @Test
+  void mirroredStatementsOfSharedWriterKeepEachOthersRows() {
+    String query =
+        " SELECT x.id, x.sku FROM %s x JOIN %s y ON x.id = y.id WHERE x.sku > y.sku OR x.sku = 9";
+    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
+    ids.forEach(id -> products.upsertRow(createRow(id, 5)));
+    ids.forEach(id -> orders.upsertRow(createRow(id, 3 + id % 2 * 4)));
+    JobID job =
+        submitStatement(
+            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+                .formatted(
+                    formatInsert(query.formatted("orders", "products")),
+                    formatInsert(
+                        "/*+ OPTIONS('sink.rollback' = 'true') */"
+                            + query.formatted("products", "orders"))),
+            Map.of());
+    ids.forEach(this::waitForSinkRow);
+
+    // Rows move in both directions, so either order of the statements has a late retraction.
+    ids.forEach(id -> orders.upsertRow(createRow(id, 7 - id % 2 * 4)));
+
+    assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsAll(ids);
+  }
+
+  @Test
+  void sharedWriterKeepsOtherStatementsRowAfterColumnsAreAddedToTheSources() {
+    String statement =
+        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+            .formatted(
+                formatInsert("SELECT id, sku + 1 FROM products WHERE sku < 9"),
+                formatInsert(
+                    "/*+ OPTIONS('sink.rollback' = 'true') */ SELECT id, sku FROM orders WHERE sku > 2"));
+    JobID job = submitStatement(statement, Map.of());
+    waitForSinkRow(1);
+    orders.upsertRow(createRow(1, 7));
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 7)));
+    String savepoint = flink.stopWithSavepoint(job, false);
+    List.of(orders, products).forEach(UnsafeOptionsIT::addColumn);
+    job = submitStatement(statement, Map.of("execution.state-recovery.path", savepoint));
+
+    orders.upsertRow(createRow(1, 8));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).containsOnly(createRow(1, 2), LAST_ROW);
+  }
+
+  /** The second statement retracts a row of id 1 that precedes the job. */
+  @Test
+  void retractionOfUnseenRowKeepsRowOfOtherEditedStatement() {
+    String statement =
+        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+            .formatted(
+                formatInsert("SELECT id, sku * %d FROM orders"),
+                formatInsert(
+                    "SELECT id, sku + 1 FROM products /*+ OPTIONS('scan.startup.mode' = 'latest') */"));
+    JobID job = submitStatement(statement.formatted(2), Map.of());
+    orders.upsertRow(createRow(2, 1));
+    waitForSinkRow(2);
+    // The second resumption has no edit, and rescales.
+    for (String parallelism : List.of("2", "3")) {
+      String savepoint = flink.stopWithSavepoint(job, false);
+      job =
+          submitStatement(
+              statement.formatted(3),
+              Map.of(
+                  "parallelism.default", parallelism, "execution.state-recovery.path", savepoint));
+    }
+
+    orders.deleteRow(Row.of("id", 2));
+    products.deleteRow(Row.of("id", 1));
+    products.upsertRow(createRow(3, 3));
+    waitForSinkRow(3);
+
+    assertThat(drainJob(job)).containsOnly(createRow(1, 2), createRow(3, 4), createRow(9, 27));
+  }
+
+  /** The first statement gains a projection, and the second's materializer a field. */
+  @ParameterizedTest
+  @ValueSource(strings = {"id, sku FROM orders", "sku, id FROM orders ON CONFLICT DO DEDUPLICATE"})
+  @ExpectedFailure(
+      bug = "flink-added-sink-column-refuses-savepoint",
+      symptom = "Cannot map checkpoint/savepoint state|StateMigrationException")
+  void statementSetResumesAfterColumnIsAddedToItsSink(String query) {
+    String statement =
+        "EXECUTE STATEMENT SET BEGIN %1$s %2$s; %1$s id, sku FROM products WHERE sku > 9; END"
+            .formatted(
+                formatInsert("/*+ OPTIONS('sink.delete-mode' = 'row') */ (id, sku) SELECT"), query);
+    JobID job = submitStatement(statement, Map.of());
+    waitForSinkRow(1);
+    String savepoint = flink.stopWithSavepoint(job, false);
+    addColumn(sink);
+
+    job =
+        submitStatement(
+            statement,
+            Map.of("execution.state-recovery.path", savepoint, "restart-strategy.type", "none"));
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsOnly(9);
   }
 
   /** The filter drops each key's first version, and passes its retraction. */
@@ -858,6 +1176,9 @@ class UnsafeOptionsIT {
     environment.executeSql(
         "CREATE TEMPORARY TABLE reordered_sink (sku INT, id INT, PRIMARY KEY (id) NOT ENFORCED) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')"
             .formatted(cluster.processes.getServers(), sink.getInfo().name()));
+    environment.executeSql(
+        "CREATE TEMPORARY TABLE foreign_sink (id INT PRIMARY KEY NOT ENFORCED, sku INT, nonce INT) WITH ('connector' = 'blackhole')");
+    environment.createTemporarySystemFunction("record_id", RecordId.class);
     return FlinkCluster.submitJob(environment, statement);
   }
 
@@ -886,9 +1207,20 @@ class UnsafeOptionsIT {
     orders.deleteRow(Row.of("id", id));
   }
 
+  private static void waitForRecordedIds(Set<Integer> ids) {
+    Polling.waitUntil(
+        "the join has emitted ids " + ids, TIMEOUT, () -> RECORDED_IDS.containsAll(ids));
+  }
+
   private void waitForSinkRow(int id) {
     Polling.waitUntil(
         "the sink has id " + id, TIMEOUT, () -> sink.lookupRow(Row.of("id", id)).isPresent());
+  }
+
+  private static void addColumn(Table table) {
+    cluster
+        .createEnvironment(Map.of())
+        .executeSql("ALTER TABLE " + table.getInfo().name() + " ADD note STRING");
   }
 
   /** One bucket gives all changes one order. */

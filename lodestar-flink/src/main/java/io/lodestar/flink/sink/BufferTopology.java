@@ -8,7 +8,6 @@ import io.lodestar.flink.plan.OperatorDescription;
 import io.lodestar.flink.source.Savepoints;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
@@ -88,7 +87,10 @@ final class BufferTopology {
     var upstream = new UpstreamGraph(partitioned);
     DataStream<RowData> rows =
         addInputOperator(
-            partitioned, replacesNoBuffering ? Savepoints.RETRACTING_INPUT_NAME : "Input", binding);
+            partitioned,
+            replacesNoBuffering ? Savepoints.RETRACTING_INPUT_NAME : "Input",
+            UnmatchedRetractions.installInLookupJoin(input).orElse(null),
+            binding);
     UnionRows unionRows =
         input.tracksUnionRows()
             ? new UnionRows(
@@ -100,21 +102,14 @@ final class BufferTopology {
         rows, upstream, input, input.buffering(), binding.cluster().requestTimeout(), unionRows);
   }
 
-  /**
-   * A union needs a buffer also if the job keeps the plan of a savepoint. Added operators can
-   * change the generated ids of all but their predecessors, so the job must have no other sink.
-   */
+  /** A union needs a buffer also if the job keeps the plan of a savepoint. */
   private static boolean needsUpsertUnionBuffer(SinkInput input) {
     StreamExecutionEnvironment environment = input.rows().getExecutionEnvironment();
-    var predecessors = Set.copyOf(input.rows().getTransformation().getTransitivePredecessors());
     return input.tracksUnionRows()
         && !runsAsBatch(environment)
         && !input.holdsFinalResult()
         && !canMoveRowWithoutRetraction(input.rows().getTransformation())
-        && environment.getTransformations().stream()
-                .filter(node -> !predecessors.contains(node))
-                .count()
-            == 1;
+        && OperatorIds.areKeptByBuffers(input.rows());
   }
 
   /**
@@ -143,7 +138,7 @@ final class BufferTopology {
                         ImmutableList.of()))
             .toList();
     return addKeyedBuffers(
-        addInputOperator(partitioned, Savepoints.UPSERT_INPUT_NAME, binding),
+        addInputOperator(partitioned, Savepoints.UPSERT_INPUT_NAME, null, binding),
         upstream,
         input,
         Buffering.RETRACTIONS,
@@ -159,8 +154,15 @@ final class BufferTopology {
    * chained wherever a writer would be, so savepoints resume with and without the shuffle.
    */
   private static DataStream<RowData> addInputOperator(
-      DataStream<RowData> rows, String name, TableBinding binding) {
-    return addOperator(rows, "Input", new StreamMap<RowData, RowData>(row -> row), binding)
+      DataStream<RowData> rows,
+      String name,
+      @Nullable UnmatchedRetractions operator,
+      TableBinding binding) {
+    return addOperator(
+            rows,
+            "Input",
+            operator == null ? new StreamMap<RowData, RowData>(row -> row) : operator,
+            binding)
         .name(name);
   }
 
@@ -189,6 +191,7 @@ final class BufferTopology {
                     upstream.hasCompleteProgressMarkers(),
                     isCheckpointed,
                     upstream.keepsUpdatesBetweenBarriers() ? Duration.ZERO : requestTimeout,
+                    UnmatchedRetractions.isOperatorOf(rows.getTransformation()),
                     unionRows),
             binding);
     if (buffering == Buffering.RETRACTIONS) {

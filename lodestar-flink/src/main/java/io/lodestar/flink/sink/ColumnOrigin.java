@@ -4,6 +4,7 @@ import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.plan.OperatorDescription;
 import io.lodestar.flink.source.LodestarSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -73,6 +74,20 @@ record ColumnOrigin(PlannedTable table, String joinPath, String name, boolean is
       return origins.size() == 1 ? origins.get(0) : Optional.empty();
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether all rows with equal {@code fields} come from one source row, without a join.
+   */
+  static boolean identifiesSourceRow(Transformation<?> node, int[] fields) {
+    List<ColumnOrigin> origins =
+        Arrays.stream(fields)
+            .mapToObj(field -> findOrigin(node, field))
+            .flatMap(Optional::stream)
+            .toList();
+    return origins.stream()
+        .anyMatch(
+            origin -> origin.joinPath.isEmpty() && origins.containsAll(origin.listKeyColumns()));
   }
 
   /** If one column of a sink needs a cast, the planner also casts the others to their own types. */

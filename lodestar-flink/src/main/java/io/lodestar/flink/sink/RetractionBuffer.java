@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeutils.base.BooleanSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.streaming.api.operators.InternalTimer;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.util.RowDataUtil;
 import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,8 @@ final class RetractionBuffer extends KeyedBuffer {
 
   private final boolean trustsMarkers;
   private final long timeoutMillis;
-  private final @Nullable UnionRows unionRows;
+  private final boolean getsUnmatchedRetractions;
+  private @Nullable UnionRows unionRows;
   private long lastBarrierMillis;
   private long openMillis;
   private boolean receivesMarkers;
@@ -49,14 +52,19 @@ final class RetractionBuffer extends KeyedBuffer {
 
   private transient @Nullable ValueState<List<Tuple2<Long, RowData>>> unionState;
 
+  /** Whether the result has the key. Null unless the input has {@link UnmatchedRetractions}. */
+  private transient @Nullable ValueState<Boolean> hasRow;
+
   RetractionBuffer(
       FieldProjection keyFields,
       boolean trustsMarkers,
       boolean isCheckpointed,
       Duration timeout,
+      boolean getsUnmatchedRetractions,
       @Nullable UnionRows unionRows) {
     super(keyFields);
     this.unionRows = unionRows;
+    this.getsUnmatchedRetractions = getsUnmatchedRetractions;
     this.trustsMarkers = trustsMarkers;
     timeoutMillis = timeout.toMillis();
     lastBarrierMillis = isCheckpointed ? 0 : Long.MAX_VALUE;
@@ -70,7 +78,16 @@ final class RetractionBuffer extends KeyedBuffer {
   public void open() throws Exception {
     super.open();
     arrivalMillis = getPartitionedState(createArrivalDescriptor());
-    unionState = unionRows == null ? null : getPartitionedState(unionRows.createDescriptor());
+    if (unionRows != null) {
+      unionState = getPartitionedState(unionRows.createDescriptor());
+      var peerState = getOperatorStateBackend().getBroadcastState(UnionRows.createPeerDescriptor());
+      unionRows = unionRows.withPeers(peerState.entries());
+      peerState.putAll(unionRows.peerIdsById());
+    }
+    if (getsUnmatchedRetractions) {
+      hasRow =
+          getPartitionedState(new ValueStateDescriptor<>("has-row-v1", BooleanSerializer.INSTANCE));
+    }
     clock = ProgressMarkers.createClock();
     openMillis = getNowMillis();
     scheduleTimeoutCheck();
@@ -78,6 +95,13 @@ final class RetractionBuffer extends KeyedBuffer {
 
   @Override
   public void processElement(StreamRecord<RowData> record) throws Exception {
+    if (hasRow != null) {
+      // A key that never had a match can have another writer's row.
+      if (record.getTimestamp() == UnmatchedRetractions.TIMESTAMP && hasRow.value() == null) {
+        return;
+      }
+      hasRow.update(RowDataUtil.isAccumulateMsg(record.getValue()) ? true : null);
+    }
     ValueState<Long> arrival = requireNonNull(arrivalMillis);
     Long heldMillis = arrival.value();
     if (heldMillis != null) {

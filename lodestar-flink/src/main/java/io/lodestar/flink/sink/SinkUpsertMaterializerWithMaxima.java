@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.plan.SinkMaterializers;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -35,21 +36,26 @@ final class SinkUpsertMaterializerWithMaxima extends SinkUpsertMaterializer {
   private final FieldProjection allFields;
   private final RowType rowType;
   private final int[] metadataFields;
+  private final RestoredRows restoredRows;
 
   @SuppressWarnings("unchecked")
-  private SinkUpsertMaterializerWithMaxima(Object original, RowType rowType, int[] metadataFields) {
+  private SinkUpsertMaterializerWithMaxima(
+      Object original, Transformation<?> node, TableBinding binding) {
     super(
         (StateTtlConfig) getField(original, "ttlConfig"),
         (TypeSerializer<RowData>) getField(original, "serializer"),
         (GeneratedRecordEqualiser) getField(original, SinkMaterializers.EQUALISER_FIELD),
         null,
         null);
+    rowType = binding.rowType();
     allFields = new FieldProjection(rowType, IntStream.range(0, rowType.getFieldCount()).toArray());
-    this.rowType = rowType;
-    this.metadataFields = metadataFields;
+    metadataFields = findOrderedMetadata(node, rowType.getFieldCount());
+    restoredRows =
+        new RestoredRows(
+            node, binding, ((StateTtlConfig) getField(original, "ttlConfig")).isEnabled());
   }
 
-  /** Replaces a materializer in which {@link StableColumnEqualiser} has been installed. */
+  /** Must follow {@link StableColumnEqualiser#installInMaterializer}. */
   static void replaceMaterializer(Transformation<?> sinkInput, TableBinding binding) {
     for (Transformation<?> node = sinkInput;
         UpstreamGraph.forwardsRows(node);
@@ -57,16 +63,12 @@ final class SinkUpsertMaterializerWithMaxima extends SinkUpsertMaterializer {
       if (node instanceof OneInputTransformation<?, ?> oneInput
           && oneInput.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory
           && factory.getOperator() instanceof SinkUpsertMaterializer original
-          && getField(original, SinkMaterializers.EQUALISER_FIELD)
-              instanceof StableColumnEqualiser) {
-        int[] metadataFields = findOrderedMetadata(node, binding.rowType().getFieldCount());
-        if (metadataFields.length > 0) {
-          writeField(
-              SimpleOperatorFactory.class,
-              "operator",
-              factory,
-              new SinkUpsertMaterializerWithMaxima(original, binding.rowType(), metadataFields));
-        }
+          && !SinkMaterializers.hasUpsertKey(original)) {
+        writeField(
+            SimpleOperatorFactory.class,
+            "operator",
+            factory,
+            new SinkUpsertMaterializerWithMaxima(original, node, binding));
       }
     }
   }
@@ -90,13 +92,23 @@ final class SinkUpsertMaterializerWithMaxima extends SinkUpsertMaterializer {
   }
 
   @Override
+  public void open() throws Exception {
+    super.open();
+    restoredRows.open(this, List.of("values"), this::readRows);
+  }
+
   @SuppressWarnings("unchecked")
+  private List<RowData> readRows() throws IOException {
+    return requireNonNullElse(
+        ((ValueState<List<RowData>>) getField(this, "state")).value(), List.of());
+  }
+
+  @Override
   public void processElement(StreamRecord<RowData> element) throws Exception {
-    RowData row = element.getValue();
-    if (RowDataUtil.isAccumulateMsg(row)) {
+    RowData row = restoredRows.resolveChange(element.getValue());
+    if (metadataFields.length > 0 && RowDataUtil.isAccumulateMsg(row)) {
       var equaliser = (RecordEqualiser) getField(this, "equaliser");
-      var state = (ValueState<List<RowData>>) getField(this, "state");
-      for (RowData stored : requireNonNullElse(state.value(), List.<RowData>of())) {
+      for (RowData stored : readRows()) {
         if (equaliser.equals(stored, row)) {
           row = raiseMetadata(row, stored);
         }

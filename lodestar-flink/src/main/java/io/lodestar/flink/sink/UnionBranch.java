@@ -3,16 +3,18 @@ package io.lodestar.flink.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lodestar.flink.plan.OperatorDescription;
 import io.lodestar.flink.plan.TrackedColumns;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 
 /**
  * One of the inputs that a sink merges.
@@ -27,10 +29,11 @@ import org.apache.flink.api.dag.Transformation;
 record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<String> expressions)
     implements Serializable {
   private static final Pattern SELECTING_CALL = Pattern.compile("\\b(COALESCE|LEAST)\\(");
+  private static final Pattern SCAN_PROJECTION = Pattern.compile(", (project|metadata)=\\[[^]]*]");
 
   static UnionBranch analyzeBranch(Transformation<?> lastNode, boolean isUpsert) {
     return new UnionBranch(
-        hashOperators(lastNode),
+        hashOperators(lastNode, UnionBranch::describeOperator),
         isUpsert,
         lastNode.getTransitivePredecessors().stream().anyMatch(UnionBranch::hasUnstableFilter),
         isUpsert ? ImmutableList.of() : findExpressions(lastNode));
@@ -47,13 +50,23 @@ record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<
         && expressions.get(field).equals(other.expressions.get(field));
   }
 
-  private static long hashOperators(Transformation<?> lastNode) {
-    String descriptions =
-        lastNode.getTransitivePredecessors().stream()
-            .map(node -> String.valueOf(node.getDescription()).replaceFirst("^\\[\\d+]:", ""))
-            .sorted()
-            .collect(Collectors.joining("\n"));
-    return Hashing.sha256().hashString(descriptions, UTF_8).asLong();
+  /** Covers the order of each operator's inputs, but no partitioning, which has no description. */
+  static long hashOperators(Transformation<?> node, Function<Transformation<?>, String> describer) {
+    if (node instanceof PartitionTransformation) {
+      return hashOperators(node.getInputs().get(0), describer);
+    }
+    Hasher hasher = Hashing.sha256().newHasher();
+    hasher.putString(describer.apply(node).replaceFirst("^\\[\\d+]:", ""), UTF_8);
+    node.getInputs().forEach(input -> hasher.putLong(hashOperators(input, describer)));
+    return hasher.hash().asLong();
+  }
+
+  /** A scan gains a projection when its table gains a column. Its fields tell the same. */
+  private static String describeOperator(Transformation<?> node) {
+    String description = String.valueOf(node.getDescription());
+    return node.getInputs().isEmpty()
+        ? SCAN_PROJECTION.matcher(description).replaceAll("")
+        : description;
   }
 
   private static ImmutableList<String> findExpressions(Transformation<?> lastNode) {

@@ -2,20 +2,25 @@ package io.lodestar.flink.sink;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
+import org.apache.flink.api.common.typeutils.base.array.LongPrimitiveArraySerializer;
 import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.api.java.typeutils.runtime.TupleSerializer;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
@@ -29,17 +34,35 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retractsUnseenRows see {@link UpstreamGraph#retractsUnseenRows}. Otherwise a retraction
  *     belongs to the most similar row, because a nondeterministic value can differ.
+ * @param peerIdsById for a branch, those of the last job that had it. None of them is its edited
+ *     form.
  */
 record UnionRows(
-    FieldProjection writtenFields, boolean retractsUnseenRows, Map<Long, UnionBranch> branchesById)
+    FieldProjection writtenFields,
+    boolean retractsUnseenRows,
+    Map<Long, UnionBranch> branchesById,
+    Map<Long, long[]> peerIdsById)
     implements Serializable {
   UnionRows(FieldProjection writtenFields, boolean retractsUnseenRows, List<UnionBranch> branches) {
     this(
         writtenFields,
         retractsUnseenRows,
         branches.stream()
-            .collect(
-                Collectors.toMap(UnionBranch::id, branch -> branch, (first, second) -> first)));
+            .collect(Collectors.toMap(UnionBranch::id, branch -> branch, (first, second) -> first)),
+        Map.of());
+  }
+
+  static MapStateDescriptor<Long, long[]> createPeerDescriptor() {
+    return new MapStateDescriptor<>(
+        "union-branch-peers-v1", LongSerializer.INSTANCE, LongPrimitiveArraySerializer.INSTANCE);
+  }
+
+  /** Returns a copy that knows the earlier jobs' branches, and adds this job's to them. */
+  UnionRows withPeers(Iterable<Map.Entry<Long, long[]>> restoredPeers) {
+    Map<Long, long[]> peers = new HashMap<>(ImmutableMap.copyOf(restoredPeers));
+    long[] ids = Longs.toArray(branchesById.keySet());
+    branchesById.keySet().forEach(id -> peers.put(id, ids));
+    return new UnionRows(writtenFields, retractsUnseenRows, branchesById, peers);
   }
 
   @SuppressWarnings("unchecked")
@@ -95,8 +118,12 @@ record UnionRows(
   private boolean canReplace(
       @Nullable UnionBranch branch, RowData change, Tuple2<Long, RowData> row) {
     UnionBranch rowBranch = branchesById.get(row.f0);
-    if (branch == null || rowBranch == null || branch.id() == rowBranch.id()) {
+    if (branch == null || branch.id() == row.f0) {
       return true;
+    }
+    if (rowBranch == null) {
+      return branch.isUnstable()
+          || !Longs.contains(peerIdsById.getOrDefault(row.f0, new long[0]), branch.id());
     }
     return RowDataUtil.isRetractMsg(change)
         && branch.isUnstable()

@@ -61,7 +61,7 @@ final class UpstreamGraph {
   /** Further operators that hold no result across a checkpoint barrier, by class name. */
   private static final Pattern BARRIER_ORDERED_CLASS =
       Pattern.compile(
-          "Stream(Map|FlatMap|Filter)|TimestampsAndWatermarksTransformation|SinkUpsertMaterializer(V2)?|StableKeyMaterializer");
+          "Stream(Map|FlatMap|Filter)|TimestampsAndWatermarksTransformation|SinkUpsertMaterializer(V2|WithMaxima)?|StableKeyMaterializer");
 
   /** Likewise by the planner's description, for SQL operators whose class is a generic one. */
   private static final Pattern BARRIER_ORDERED_DESCRIPTION =
@@ -178,6 +178,19 @@ final class UpstreamGraph {
                         && !lodestar.startsWithSnapshot())
         && !isNondeterministic()
         && StableColumnEqualiser.findUnstableColumns(input.getTransformation()).indexes().isEmpty();
+  }
+
+  /** Returns whether each retraction repeats a row that the job has emitted. */
+  static boolean retractsOnlyEmittedRows(Transformation<?> lastNode) {
+    return !hasNondeterministicCall(lastNode)
+        && lastNode.getTransitivePredecessors().stream()
+            .filter(node -> node.getInputs().isEmpty())
+            .allMatch(
+                node ->
+                    node instanceof SourceTransformation<?, ?, ?> source
+                        && source.getSource() instanceof LodestarSource lodestar
+                        && lodestar.startsWithSnapshot()
+                        && StableColumnEqualiser.findUnstableColumns(node).indexes().isEmpty());
   }
 
   /** Returns whether the input ends, and an operator can retract rows that it has emitted. */

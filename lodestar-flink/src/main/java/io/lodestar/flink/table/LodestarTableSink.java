@@ -112,7 +112,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
     if (sharesWriter) {
       sink.enableWriterSharing();
     }
-    return SinkV2Provider.of(sink);
+    return context.isBounded() ? SinkV2Provider.of(sink) : new OrderedSinkProvider(sink);
   }
 
   /** A declaration may omit a column on purpose, or because the column was added after it. */

@@ -27,8 +27,9 @@ class UnionRowsTest {
   private static final long EDITED_ID = 2;
   private static final long OTHER_ID = 3;
 
-  private final UnionRows originalJob = createUnionRows(ORIGINAL_ID);
-  private final UnionRows editedJob = createUnionRows(EDITED_ID);
+  private final UnionRows originalJob = createUnionRows(ORIGINAL_ID, OTHER_ID).withPeers(List.of());
+  private final UnionRows editedJob =
+      createUnionRows(EDITED_ID, OTHER_ID).withPeers(originalJob.peerIdsById().entrySet());
   private final InMemoryState state = new InMemoryState();
 
   @Test
@@ -57,13 +58,25 @@ class UnionRowsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-unseen-retraction-deletes-edited-row",
-      symptom = "the edited statement's row.*but was: DELETE")
   void retractionOfUnseenRowKeepsRowOfOtherEditedStatement() throws IOException {
     applyChange(originalJob, ORIGINAL_ID, INSERT, 5);
 
     assertThat(applyChange(editedJob, OTHER_ID, DELETE, 40).getRowKind())
+        .as("the edited statement's row")
+        .isEqualTo(INSERT);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-unseen-retraction-deletes-edited-row",
+      symptom = "the edited statement's row.*but was: DELETE")
+  void retractionOfUnseenRowKeepsOtherRowIfBothStatementsWereEdited() throws IOException {
+    long editedOtherId = 4;
+    UnionRows job =
+        createUnionRows(EDITED_ID, editedOtherId).withPeers(originalJob.peerIdsById().entrySet());
+    applyChange(originalJob, ORIGINAL_ID, INSERT, 5);
+
+    assertThat(applyChange(job, editedOtherId, DELETE, 40).getRowKind())
         .as("the edited statement's row")
         .isEqualTo(INSERT);
   }
@@ -73,11 +86,11 @@ class UnionRowsTest {
     return job.applyChange(state, new StreamRecord<>(GenericRowData.ofKind(kind, value), branchId));
   }
 
-  private static UnionRows createUnionRows(long firstBranchId) {
+  private static UnionRows createUnionRows(long firstBranchId, long secondBranchId) {
     return new UnionRows(
         new FieldProjection(RowType.of(new IntType()), new int[] {0}),
         true,
-        Stream.of(firstBranchId, OTHER_ID)
+        Stream.of(firstBranchId, secondBranchId)
             .map(id -> new UnionBranch(id, false, false, ImmutableList.of()))
             .toList());
   }
