@@ -179,8 +179,9 @@ final class ControllerState {
       if (previous != null) {
         requests.removeLastIf(request -> isReverted(request, previous, current));
       }
-      // After a forced recovery, the log may lack any of the earlier changes.
-      changeVersions = new ChangeVersions(current.version());
+      // After a forced recovery, the log may lack any of the earlier changes. The first
+      // version has none, and a call can have begun before it.
+      changeVersions = new ChangeVersions(current.version() == 1 ? 0 : current.version());
       snapshotDeltas = new DeltaCache();
     } else if (previous != null && previous.version() == delta.baseVersion()) {
       current = previous.applyDelta(delta);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.Lodestar;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.TableSpec;
@@ -12,6 +14,8 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.config.Settings;
+import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -65,6 +69,23 @@ class LateCallScenarioTest {
     await(admin.dropTableAsync(NAME));
 
     assertThat(listTablesAfterDelay()).isEmpty();
+  }
+
+  @Test
+  void creationThatBeginsBeforeTheFirstStartSucceeds() {
+    var early = new Simulation(1);
+    SimulatedProcess process = early.startProcess("early");
+    ClientConfig config =
+        ClientConfig.of(cluster.getNode(1).getHostName() + ":" + Settings.DEFAULT_PORT);
+    var creation =
+        Lodestar.connectToCluster(config, process, process.newEventLoop("client"))
+            .getAdmin()
+            .createTableAsync(SPEC);
+
+    var _ = new SimulatedCluster(early, 3, Map.of());
+
+    assertThat(early.await("the table is created", SimulatedCluster.TIMEOUT, creation).name())
+        .isEqualTo(NAME);
   }
 
   @Test

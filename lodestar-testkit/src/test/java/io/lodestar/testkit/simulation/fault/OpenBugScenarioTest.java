@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
@@ -19,6 +21,8 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.config.Settings;
+import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -27,6 +31,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.TimedTable;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -73,6 +78,31 @@ class OpenBugScenarioTest {
     assertThat(new BlobChecker(cluster, table.getInfo()).getHead().tiered().offsets()[0])
         .as("the tiered offset after 5 minutes")
         .isEqualTo(2);
+  }
+
+  /** The HTTP gateway is such a client, on its node's machine. */
+  @Test
+  @ExpectedFailure(
+      bug = "cut-link-fails-http-requests",
+      symptom = "the lookup through the cut link.*LodestarException.*bucket 0")
+  void gatewayServesEveryBucketWhileOneLinkIsCut() {
+    var spec = TableSpec.of("ids", Schema.parse("id INT", "id")).withBucketCount(1);
+    long groupId = await(client.client().createTableAsync(spec)).getInfo().getGroupId(0);
+    simulation.runFor(Duration.ofSeconds(10));
+    SimulatedNode leader = cluster.findLeader(groupId).orElseThrow();
+    SimulatedNode node = cluster.getNode(leader.getId() % 3 + 1);
+    SimulatedProcess process = simulation.startProcess(node.getHostName());
+    ClientConfig config = ClientConfig.of(node.getHostName() + ":" + Settings.DEFAULT_PORT);
+    Lodestar gateway = Lodestar.connectToCluster(config, process, process.newEventLoop("client"));
+    Table table = await(gateway.openTableAsync("ids"));
+    assertThat(await(table.lookupRowAsync(Row.of("id", 1)))).isEmpty();
+
+    simulation.getNetwork().partition(node.getHostName(), List.of(leader.getHostName()));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(catchThrowable(() -> await(table.lookupRowAsync(Row.of("id", 1)))))
+        .as("the lookup through the cut link")
+        .isNull();
   }
 
   @Test
