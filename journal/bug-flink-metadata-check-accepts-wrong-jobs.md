@@ -15,6 +15,6 @@ Status: fixed.
 A maximum accepts updates only in a one-phase group aggregate that follows projections and filters, and only while no field changes on which its groups, filters or argument depend. The shortcut is gone: it also accepted joins and windows, where an update can move a row out of its group.
 
 **Tests.** `MonotonicityTest`, and in `UnsafeOptionsIT`: `maximumOfOffsetFailsOnlyAtUpdateOfColumnOnWhichItDepends` and `maximumOfOffsetAfterJoinFailsAtFirstUpdate`. Two phases were [accepted again later](bug-flink-two-phase-maximum-refused.md).
-Without the fix, three cases of the first fail because the job keeps running, and both of the second because the sink never gets its first row.
+Without the fix, three cases of the first fail because the job keeps running, and the second, like its former case with two phases, because the sink never gets its first row.
 
 **Cost.** Some right jobs fail too: a maximum after a join that no update affects, and one whose filtered column changes without changing the filter's result.

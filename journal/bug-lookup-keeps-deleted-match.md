@@ -24,4 +24,6 @@ It needs a sink whose key has the primary key of the input's table, and only pro
 
 **Tests.** `RetractionIT.lookupJoinRetractsMatchThatWasDeleted`, and the tests `lookupJoinDeletes*` of `UnsafeOptionsIT`, failed without the fix. `RetractionIT.unchainedLookupJoinRetractsMatchThatWasDeleted` is the expected failure, and `lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted` tests the workaround.
 
+The reproduction passes on real processes.
+
 **Cost.** Such a job stores a flag for each key of its result, and writes it with each change. The join's function is wrapped by reflection.

@@ -472,10 +472,38 @@ class SinkRecoveryIT {
             Sets.union(Set.of(createRow(0, 2)), createRows(1, 10, 7)), settings);
   }
 
-  /** Only the first job that resumes a stop skips its rows, so the rollback is in that job. */
   @Test
-  void rollbackToStopWritesItsReleasedRowsAgain() throws Exception {
-    int rowCount = 40;
+  void jobManagerFailoverKeepsUpdatesThatFollowedTheStop() throws Exception {
+    checkFailoverKeepsUpdatesAfterStop(job -> flink.completeCheckpoint(job));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-jobmanager-failover-repeats-stopped-rows",
+      symptom = "the updated rows")
+  void jobManagerFailoverBeforeFirstCheckpointKeepsUpdatesThatFollowedTheStop() throws Exception {
+    checkFailoverKeepsUpdatesAfterStop(job -> flink.waitUntilRunning(job));
+  }
+
+  private void checkFailoverKeepsUpdatesAfterStop(Consumer<JobID> prepareFailover)
+      throws Exception {
+    flink.close();
+    flink = new FlinkCluster(directory, Map.of(), MiniCluster.HaServices.WITH_LEADERSHIP_CONTROL);
+    String savepoint = stopCopyWithHeldRows(10);
+    createRows(0, 10, 7).forEach(cluster.client.openTable(sink)::upsertRow);
+    JobID job =
+        startCopy(
+            createSink().withBuffering(Buffering.CHECKPOINTS), createResumeSettings(savepoint, 1));
+    prepareFailover.accept(job);
+
+    flink.failOverJobManager(job);
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink)).as("the updated rows").isEqualTo(createRows(0, 10, 7));
+  }
+
+  /** Returns a savepoint that holds all rows, which the stop has then written. */
+  private String stopCopyWithHeldRows(int rowCount) throws Exception {
     createRows(0, rowCount, 1).forEach(orders::upsertRow);
     JobID job =
         startCopy(
@@ -483,8 +511,15 @@ class SinkRecoveryIT {
             createSink().withBuffering(Buffering.CHECKPOINTS),
             MANUAL_CHECKPOINTS);
     pausedTask.get();
-    String savepoint = flink.stopWithSavepoint(job, false);
-    job =
+    return flink.stopWithSavepoint(job, false);
+  }
+
+  /** Only the first job that resumes a stop skips its rows, so the rollback is in that job. */
+  @Test
+  void rollbackToStopWritesItsReleasedRowsAgain() throws Exception {
+    int rowCount = 40;
+    String savepoint = stopCopyWithHeldRows(rowCount);
+    JobID job =
         startCopy(
             new FirstAttemptFilter(rowCount + 1),
             createSink().withBuffering(Buffering.CHECKPOINTS),

@@ -6,6 +6,7 @@ import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.protocol.WriterToken;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -45,6 +46,16 @@ final class CompletedStop {
     long expected = computeGeneration(restoredGeneration, checkpointId);
     if (Arrays.stream(generations).allMatch(generation -> generation == expected)) {
       task.getJobMaxima().publishValues(Map.of(CHECKPOINT_ID, checkpointId));
+    }
+  }
+
+  /**
+   * The resumed job's first checkpoint still holds the stop's rows, and a JobManager failover loses
+   * what {@link #observeGenerations} has published.
+   */
+  static void restoreEvidence(SinkTask task, List<WriterProgress> restored) throws IOException {
+    for (WriterProgress progress : restored) {
+      task.getJobMaxima().publishValues(Map.of(CHECKPOINT_ID, progress.writtenCheckpointId()));
     }
   }
 

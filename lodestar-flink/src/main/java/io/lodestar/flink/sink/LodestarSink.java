@@ -263,6 +263,7 @@ public final class LodestarSink
   private FencedWrites startWrites(Table table, SinkTask task, List<WriterProgress> restored)
       throws IOException {
     try {
+      CompletedStop.restoreEvidence(task, restored);
       WriterToken token = TokenAcquisition.acquireToken(table, task, restored);
       var writes = new FencedWrites(table, token, new WrittenOffsets(table, restored));
       if (rollsBack && Boolean.TRUE.equals(hasCheckpointBuffer)) {

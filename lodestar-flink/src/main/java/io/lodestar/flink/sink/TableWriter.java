@@ -209,7 +209,8 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
             token.writerId(),
             token.generation(),
             task.getInfo().getNumberOfParallelSubtasks(),
-            writes.getOffsets().getPosition());
+            writes.getOffsets().getPosition(),
+            writtenCheckpointId);
     return List.of(new WriterState(table.name(), table.uuid(), deleteMode, progress));
   }
 

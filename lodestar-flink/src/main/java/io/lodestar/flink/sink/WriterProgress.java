@@ -8,15 +8,22 @@ import io.lodestar.core.bytes.ByteWriter;
  * What a subtask had written at a checkpoint, and under which identity.
  *
  * @param endOffsets the position of its {@link WrittenOffsets}
+ * @param writtenCheckpointId the savepoint whose held rows a {@link CompletedStop} has written, or
+ *     0
  */
 public record WriterProgress(
-    long writerId, long generation, int parallelism, TablePosition endOffsets) {
-  static WriterProgress read(ByteReader input) {
+    long writerId,
+    long generation,
+    int parallelism,
+    TablePosition endOffsets,
+    long writtenCheckpointId) {
+  static WriterProgress read(int version, ByteReader input) {
     return new WriterProgress(
         input.readLong(),
         input.readLong(),
         input.readVarInt(),
-        TablePosition.parse(input.readString()));
+        TablePosition.parse(input.readString()),
+        version < 3 ? 0 : input.readLong());
   }
 
   void write(ByteWriter output) {
@@ -24,5 +31,6 @@ public record WriterProgress(
     output.writeLong(generation);
     output.writeVarInt(parallelism);
     output.writeString(endOffsets.toString());
+    output.writeLong(writtenCheckpointId);
   }
 }

@@ -15,7 +15,7 @@ public record WriterState(
     String tableName, UUID tableUuid, DeleteMode deleteMode, @Nullable WriterProgress progress) {
   static final StateSerializer<WriterState> SERIALIZER =
       new StateSerializer<>(
-          2,
+          3,
           (state, output) -> {
             output.writeString(state.tableName());
             StateSerializer.writeUuid(state.tableUuid(), output);
@@ -27,5 +27,5 @@ public record WriterState(
                   input.readString(),
                   StateSerializer.readUuid(input),
                   DeleteMode.valueOf(input.readString()),
-                  version == 1 ? null : WriterProgress.read(input)));
+                  version == 1 ? null : WriterProgress.read(version, input)));
 }
