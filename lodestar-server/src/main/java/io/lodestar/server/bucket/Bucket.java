@@ -17,7 +17,6 @@ import io.lodestar.storage.index.engine.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -575,7 +574,7 @@ public final class Bucket implements StateMachine {
     } else {
       epochStarter = null;
       leader = new BucketLeader(context, replica, state, rows, table, bucket);
-      leader.startExpiry(getEntryAgeNanos());
+      leader.startExpiry(context.loop().getNanoTime() - appliedNanos);
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
       historyGuard.onLeadershipGained(hasKnownLeader);
@@ -584,15 +583,6 @@ public final class Bucket implements StateMachine {
       context.listener().onLeadershipChange(changelog);
       electionQueue.onLeaderElected();
     }
-  }
-
-  /** The timestamp dates an entry that was replayed, and the monotonic clock survives a jump. */
-  private long getEntryAgeNanos() {
-    long ageMicros = context.clock().readTime().micros() - state.getPosition().timestampMicros();
-    // After a wrong clock, timestamps can stay ahead for weeks, and then date nothing.
-    return Math.max(
-        TimeUnit.MICROSECONDS.toNanos(hasKnownLeader ? ageMicros : Math.abs(ageMicros)),
-        context.loop().getNanoTime() - appliedNanos);
   }
 
   private void proposeMissingFence() {
