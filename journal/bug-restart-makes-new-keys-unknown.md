@@ -5,7 +5,7 @@ Status: open.
 - **Found by** an independent tester (a model) of the core. It is a regression from the fix for [delayed repetitions](bug-delayed-repetition-applies-twice.md).
 - **Symptom:** With `session.timeout=20s` and some expired keys, a one-node cluster restarted in 5 s. About 45 of 800 writes with new keys failed with an unknown outcome, without effect, and so did their repetitions.
 - **Cause:** The key clock resumes at its last logged value, so it omits the downtime. `KeyExpiry.isBeforeHorizon` subtracts the call's real age from it, so a call that waited for longer than the margin seems to precede the horizon.
-- **Other triggers:** Any call that waits for longer than the margin while keys expire, as in a partition. Also an HTTP request behind a [gateway's stall](bug-pipeline-accumulates-stalls.md) of half the margin.
+- **Other triggers:** Any call that waits for longer than the margin while keys expire, as in a partition. Also an HTTP request behind a [gateway's stall](bug-pipeline-accumulates-stalls.md) or [slow requests](bug-queued-repetition-applies-twice.md) of half the margin.
 - **Possible fix:** Adding the downtime by the wall clock was rejected: a clock that jumps ahead would let a delayed repetition apply twice. A client could instead state a value of the key clock that it received before the call began. That needs a protocol change, is untried, and would not help a client that starts during the downtime.
 - **Also rejected:** The call's wall-clock stamp fails in the same way for a client whose clock is ahead. A margin of at least 30 s would keep keys 2.5 times as long at `session.timeout=20s`, and lower the key rate accordingly.
 - **No complete fix:** A second developer (a model) compared a new key that waits 10 s for a reboot with a repetition that waits 10 s in a partition, while its key expires and the node then reboots at once.

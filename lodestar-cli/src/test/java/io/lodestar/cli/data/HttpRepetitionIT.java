@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,11 +61,7 @@ class HttpRepetitionIT {
         socket.getOutputStream().write(PADDED_LOOKUP.repeat(2).getBytes(UTF_8));
       }
       sendRequest(socket, "write", "key", INCREMENT);
-      String otherIncrement = INCREMENT.replace("\"id\":1", "\"id\":2");
-      // A later key shows the expiry. Each poll renews it, so the interval exceeds its retention.
-      while (postWrite("write", "later", otherIncrement).contains("\"offset\":1")) {
-        Thread.sleep(Duration.ofSeconds(6));
-      }
+      waitForKeyExpiry();
       if (isPipelined) {
         cluster.pauseNode(1);
         cluster.pauseNode(2);
@@ -135,6 +133,43 @@ class HttpRepetitionIT {
     }
   }
 
+  /** With 50 lookups, the repetition waits in the client's send buffer. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 50})
+  void repetitionBehindSlowRequestDoesNotApplyTwice(int lookupCount) throws Exception {
+    startCluster(1, "1s");
+    try (Lodestar client = connectClient()) {
+      var table =
+          client.createTable(
+              TableSpec.of("notes", Schema.parse("id INT, note STRING", "id"))
+                  .withBucketCount(1)
+                  .withReplicaCount(1));
+      for (int id = 0; id < 40; id++) {
+        table.upsertRow(Row.of("id", id).withValue("note", "x".repeat(500_000)));
+      }
+    }
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+        Socket socket = connectToNode(1)) {
+      // The scan's response exceeds the socket buffers, so it lasts until the test reads it.
+      String requests =
+          "GET /v1/tables/notes/scan HTTP/1.1\r\n\r\n" + PADDED_LOOKUP.repeat(lookupCount);
+      assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      Future<?> transmission =
+          executor.submit(
+              () -> {
+                socket.getOutputStream().write(requests.getBytes(UTF_8));
+                sendRequest(socket, "write", "key", INCREMENT);
+                return null;
+              });
+      waitForKeyExpiry();
+
+      String responses = readResponse(socket);
+      transmission.get();
+      assertThat(responses.substring(responses.lastIndexOf("HTTP/1.1")))
+          .containsPattern("HTTP/1.1 504|\"offset\":0");
+    }
+  }
+
   @Test
   void newKeysApplyAgainAfterPauseOnPipelineThatNeverDrains() throws Exception {
     startCluster(1, "1s");
@@ -195,6 +230,15 @@ class HttpRepetitionIT {
                       .withBucketCount(1)
                       .withReplicaCount(nodeCount))
               .lookupRow(Row.of("id", 1));
+    }
+  }
+
+  /** Requires that the table has one change. */
+  private void waitForKeyExpiry() throws IOException, InterruptedException {
+    String otherIncrement = INCREMENT.replace("\"id\":1", "\"id\":2");
+    // A later key shows the expiry. Each poll renews it, so the interval exceeds its retention.
+    while (postWrite("write", "later", otherIncrement).contains("\"offset\":1")) {
+      Thread.sleep(Duration.ofSeconds(6));
     }
   }
 

@@ -66,8 +66,13 @@ final class ArrivalClock implements SelectStrategy {
    * would be too old for a socket that always has input. A stall counts twice, for its backlog.
    */
   long getMinArrivalNanos(Mark mark) {
+    return getMinArrivalNanos(mark, 0);
+  }
+
+  /** The input may also have waited for {@code pausedNanos}, in which its socket was not read. */
+  long getMinArrivalNanos(Mark mark, long pausedNanos) {
     long nowNanos = System.nanoTime();
     long stallNanos = states.get().stalls.getTotalStallNanos() - mark.stallNanos();
-    return nowNanos - Math.min(2 * stallNanos, nowNanos - mark.nanos());
+    return nowNanos - Math.min(2 * stallNanos + pausedNanos, nowNanos - mark.nanos());
   }
 }

@@ -4,6 +4,7 @@ import io.lodestar.server.http.ArrivalClock.Mark;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * loop never finds it idle. It must be the first handler, so that each buffer is one socket read.
  */
 final class BacklogTracker extends ChannelInboundHandlerAdapter {
+  interface ReadListener {
+    /** {@code isShort} shows that the read has emptied the socket. */
+    void onRead(int byteCount, boolean isShort) throws IOException;
+  }
+
   /** Input also waits at the client, whose send buffer Linux limits to 4 MiB by default. */
   static final long MAX_SEND_BUFFER_BYTES = 16 << 20;
 
@@ -24,6 +30,7 @@ final class BacklogTracker extends ChannelInboundHandlerAdapter {
   private final Supplier<Mark> markSupplier;
   private final IntSupplier receiveBufferSize;
   private final Consumer<Mark> markListener;
+  private final ReadListener readListener;
 
   /** A read that emptied the socket, and that no read of the maximum size has followed. */
   private @Nullable Mark shortReadMark;
@@ -32,23 +39,27 @@ final class BacklogTracker extends ChannelInboundHandlerAdapter {
   private @Nullable Mark backlogMark;
 
   private long remainingBytes;
-  private long backlogStallNanos;
 
   BacklogTracker(
-      Supplier<Mark> markSupplier, IntSupplier receiveBufferSize, Consumer<Mark> markListener) {
+      Supplier<Mark> markSupplier,
+      IntSupplier receiveBufferSize,
+      Consumer<Mark> markListener,
+      ReadListener readListener) {
+    this.readListener = readListener;
     this.markSupplier = markSupplier;
     this.receiveBufferSize = receiveBufferSize;
     this.markListener = markListener;
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
+  public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
     var input = (ByteBuf) message;
     int byteCount = input.readableBytes();
     boolean isShort = input.isWritable();
     // A new mark holds only for later reads, so the requests of this one are dated first.
     context.fireChannelRead(input);
     if (context.channel().isOpen()) {
+      readListener.onRead(byteCount, isShort);
       Mark now = markSupplier.get();
       trackShortReads(now, byteCount, isShort);
       trackBacklog(now, byteCount);
@@ -74,9 +85,8 @@ final class BacklogTracker extends ChannelInboundHandlerAdapter {
       markListener.accept(backlogMark);
       backlogMark = null;
     }
-    if (backlogMark == null && now.stallNanos() > backlogStallNanos) {
+    if (backlogMark == null) {
       backlogMark = now;
-      backlogStallNanos = now.stallNanos();
       // Java reports half of the size that Linux uses.
       remainingBytes = 2L * receiveBufferSize.getAsInt() + MAX_SEND_BUFFER_BYTES;
     }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -16,6 +17,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -60,11 +62,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   /** The earliest arrival time of each queued request. */
   private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
 
-  /** Guards {@link #messages} and {@link #inputEnded}. */
+  /** Guards {@link #messages}, {@link #pauses} and {@link #inputEnded}. */
   private final ReentrantLock inputLock = new ReentrantLock();
 
   private final Condition inputChanged = inputLock.newCondition();
   private final ArrayDeque<HttpObject> messages = new ArrayDeque<>();
+  private final ReadPauses pauses = new ReadPauses();
   private boolean inputEnded;
   private long responseBytes;
 
@@ -175,12 +178,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
         if (readingNanos != null && idleMark.nanos() - readingNanos > 0) {
           advanceEmptyMark(idleMark);
         }
-        arrivalNanos.add(arrivalClock.getMinArrivalNanos(emptyMark));
+        arrivalNanos.add(arrivalClock.getMinArrivalNanos(emptyMark, pauses.getWaitNanos()));
         startBacklogTracker();
       }
       messages.add((HttpObject) message);
       if (messages.size() > MAX_QUEUED_COUNT) {
         channel.config().setAutoRead(false);
+        pauses.startPause(System.nanoTime());
       }
       readingNanos = channel.config().isAutoRead() ? System.nanoTime() : null;
       inputChanged.signalAll();
@@ -217,19 +221,38 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
               new BacklogTracker(
                   arrivalClock::createMark,
                   () -> channel.config().getOption(ChannelOption.SO_RCVBUF),
-                  this::advanceEmptyMark));
+                  this::advanceEmptyMark,
+                  this::recordRead));
     }
   }
 
   private void advanceEmptyMark(ArrivalClock.Mark mark) {
-    if (mark.nanos() - emptyMark.nanos() > 0) {
-      emptyMark = mark;
+    inputLock.lock();
+    try {
+      if (mark.nanos() - emptyMark.nanos() > 0) {
+        emptyMark = mark;
+        pauses.discardDelaysBefore(mark.nanos());
+      }
+    } finally {
+      inputLock.unlock();
+    }
+  }
+
+  private void recordRead(int byteCount, boolean isShort) throws IOException {
+    var socket = (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch();
+    int unreadByteCount = isShort ? 0 : socket.socket().getInputStream().available();
+    inputLock.lock();
+    try {
+      pauses.recordRead(byteCount, unreadByteCount);
+    } finally {
+      inputLock.unlock();
     }
   }
 
   private HttpObject takeMessage(long deadlineNanos) throws IOException, InterruptedException {
     inputLock.lock();
     try {
+      pauses.recordProgress(System.nanoTime());
       while (messages.isEmpty()) {
         long remainingNanos = deadlineNanos - System.nanoTime();
         if (inputEnded) {
@@ -237,13 +260,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
         } else if (remainingNanos <= 0) {
           throw new SocketTimeoutException("the client did not send its request within " + timeout);
         }
-        if (!channel.config().isAutoRead()) {
-          channel.config().setAutoRead(true);
-          channel.eventLoop().execute(this::recordResumption);
-        }
         inputChanged.awaitNanos(remainingNanos);
       }
-      return messages.remove();
+      HttpObject message = messages.remove();
+      // A pause that lasted while this request is served would count as the next one's age.
+      if (messages.isEmpty() && !inputEnded && !channel.config().isAutoRead()) {
+        pauses.endPause(System.nanoTime());
+        channel.config().setAutoRead(true);
+        channel.eventLoop().execute(this::recordResumption);
+      }
+      return message;
     } finally {
       inputLock.unlock();
     }

@@ -24,7 +24,7 @@ class BacklogTrackerTest {
   private int markCountAtLastRead;
   private final EmbeddedChannel channel =
       new EmbeddedChannel(
-          new BacklogTracker(() -> now, () -> RECEIVE_BUFFER_BYTES, marks::add),
+          new BacklogTracker(() -> now, () -> RECEIVE_BUFFER_BYTES, marks::add, (_, _) -> {}),
           new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
