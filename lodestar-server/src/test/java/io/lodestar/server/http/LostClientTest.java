@@ -8,6 +8,7 @@ import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.nio.ByteBuffer;
@@ -32,7 +33,7 @@ class LostClientTest {
         var client = SocketChannel.open(StandardProtocolFamily.INET)) {
       endpoint.addHandler("/stream", call -> streamLines(call, failure));
       endpoint.markStarted();
-      client.connect(new InetSocketAddress("127.0.0.1", endpoint.getPort()));
+      client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
       client.write(UTF_8.encode("GET /stream HTTP/1.1\r\n\r\n"));
       assertThat(client.read(ByteBuffer.allocate(1000))).isPositive();
       assertThat(failure).isNotDone();
