@@ -208,12 +208,7 @@ final class Leadership {
   /** Like {@link #editOnce}, and a repeated request gets its original result. */
   CompletableFuture<TableInfo> editTable(
       AdminRequest request, Function<MetadataEditor, TableInfo> edit) {
-    long heapBytes =
-        tracker.listLiveReports().stream()
-            .mapToLong(ControllerRpcs.NodeReport::maxReplicaCount)
-            .map(count -> count * ControllerRpcs.HEAP_BYTES_PER_REPLICA)
-            .min()
-            .orElse(node.config().getMachine().heapBytes());
+    long heapBytes = findMinHeapBytes();
     return enqueueRequest(
         request,
         editor -> {
@@ -226,6 +221,25 @@ final class Leadership {
         },
         table -> table,
         this::getResult);
+  }
+
+  /** Fails as {@link #editTable} would for {@code edit}, but changes nothing. */
+  CompletableFuture<Empty> checkTableEdit(Function<MetadataEditor, TableInfo> edit) {
+    long heapBytes = findMinHeapBytes();
+    return editMetadata(
+        editor -> {
+          var trial = new MetadataEditor(editor.getBase());
+          TableInfo table = edit.apply(trial);
+          metadataLimits.checkGrowth(trial.getBase(), trial.build(), table, heapBytes);
+        });
+  }
+
+  private long findMinHeapBytes() {
+    return tracker.listLiveReports().stream()
+        .mapToLong(ControllerRpcs.NodeReport::maxReplicaCount)
+        .map(count -> count * ControllerRpcs.HEAP_BYTES_PER_REPLICA)
+        .min()
+        .orElse(node.config().getMachine().heapBytes());
   }
 
   /** Returns the table's current definition if the original result was discarded. */

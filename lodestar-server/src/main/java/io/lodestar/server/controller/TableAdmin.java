@@ -94,11 +94,8 @@ final class TableAdmin {
   /** See {@link ControllerContext#checkCreatable}. */
   CompletableFuture<Empty> checkCreatable(AdminRpcs.CreateTable request) {
     Map<String, String> options = mergeOptions(Map.of(), checkOptions(request.options()));
-    return leadership.editMetadata(
-        editor -> {
-          ClusterMetadata base = editor.getBase();
-          addTable(new MetadataEditor(base), request, options, base.nodes().keySet());
-        });
+    return leadership.checkTableEdit(
+        editor -> addTable(editor, request, options, editor.getBase().nodes().keySet()));
   }
 
   /** Marks the table as dropped. {@link TableDropper} does the rest. */

@@ -71,6 +71,18 @@ class ControllerSizeTest {
     assertThat(admin.listTableNames()).contains("wide1").doesNotContain("wide0");
   }
 
+  @Test
+  void restoreThatWouldExhaustTheHeapIsRefused() {
+    assertThatThrownBy(() -> IntStream.range(0, 30).forEach(index -> createTable("wide" + index)))
+        .hasMessageContaining("the smallest heap of a node allows");
+
+    assertThatThrownBy(
+            () ->
+                admin.await(
+                    admin.getClient().getAdmin().restoreTableAsync("copy", "wide0", null, 0)))
+        .hasMessageContaining("the smallest heap of a node allows");
+  }
+
   private Table createTable(String name) {
     List<Column> columns = COLUMNS.subList(0, KEY_COLUMN_COUNT);
     List<String> key = columns.stream().map(Column::name).toList();
