@@ -338,13 +338,21 @@ class HistoryLifecycleTest {
     long sequence = table.getHead().sequence();
     Set<String> reachable = new HashSet<>(Set.of(ObjectNames.getMarkerName(sequence)));
     table.store.forEachReachable(table.commit.headName(), reachable::add);
+    // A caught-up stream opens the manifests from the last append on.
+    long lastAppendSequence =
+        table.getHead().changelogTable().snapshots().stream()
+            .filter(snapshot -> snapshot.operation().equals("append"))
+            .mapToLong(snapshot -> snapshot.sequence())
+            .max()
+            .orElse(0);
     assertThat(table.store.listAll())
         .containsAll(reachable)
         .allMatch(
             name ->
                 reachable.contains(name)
                     || ObjectNames.parseStamp(name) == sequence
-                    || table.getHead().changelogTable().isNeededByStreams(name));
+                    || (name.endsWith(".avro")
+                        && ObjectNames.parseStamp(name) >= lastAppendSequence));
   }
 
   /** Iceberg's own reader must find existing files with the expected number of rows. */

@@ -92,10 +92,20 @@ public record BlobInspector(BlobStore blobs, TableInfo table) {
           openStore().forEachReachable(marker.head(), reachable::add);
           List<String> stored = Lists.newArrayList(openStore().listAll());
           IcebergState changelog = openStore().readHead(marker.head()).changelogTable();
+          long lastAppendSequence =
+              changelog.snapshots().stream()
+                  .filter(snapshot -> snapshot.operation().equals("append"))
+                  .mapToLong(IcebergState.Snapshot::sequence)
+                  .max()
+                  .orElse(0);
           return stored.containsAll(reachable)
               && stored.stream()
                   .filter(name -> ObjectNames.parseStamp(name) < marker.sequence())
-                  .allMatch(name -> reachable.contains(name) || changelog.isNeededByStreams(name));
+                  .allMatch(
+                      name ->
+                          reachable.contains(name)
+                              || (name.endsWith(".avro")
+                                  && ObjectNames.parseStamp(name) >= lastAppendSequence));
         });
   }
 

@@ -251,6 +251,17 @@ class AmbiguousInputTest {
     String bytes = Files.readString(file, ISO_8859_1);
     Files.writeString(file, bytes.replace("\214\022\034\074", "\214\021\034\074"), ISO_8859_1);
 
+    assertNanosecondKeyIsRefused(file);
+  }
+
+  @Test
+  void refusesParquetKeysOfTypeInt96WithNanoseconds() throws IOException {
+    options.ignoresUnknownColumns = true;
+
+    assertNanosecondKeyIsRefused(Path.of("src/test/resources/import/nanoseconds-int96.parquet"));
+  }
+
+  private void assertNanosecondKeyIsRefused(Path file) throws IOException {
     Schema schema = Schema.parse("seen TIMESTAMP", "seen");
     try (InputRows rows = RowSources.open(file, schema, options, _ -> {})) {
       assertThatThrownBy(() -> rows.readRow(new RowBuilder(schema)))

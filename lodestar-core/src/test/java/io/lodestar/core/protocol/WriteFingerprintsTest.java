@@ -13,6 +13,7 @@ class WriteFingerprintsTest {
   private static final Schema SCHEMA = Schema.parse("id BIGINT, stock INT, weight FLOAT", "id");
   private static final String ORIGINAL = "'if':'stock >= 2','if_exists':true";
   private static final String REORDERED = "'if_exists':true,'if':'stock >= 2'";
+  private static final long LEGACY_FINGERPRINT_OF_ORIGINAL = 666030057479348323L;
 
   @Test
   void orderOfConditionsIsNoDifference() {
@@ -25,10 +26,8 @@ class WriteFingerprintsTest {
 
   @Test
   void fingerprintOfBuild4e0750ccMatchesInAnyOrder() {
-    long fingerprintOfOriginal = 666030057479348323L;
-
-    assertThat(compareWrite(ORIGINAL, fingerprintOfOriginal)).isEqualTo(Match.SAME);
-    assertThat(compareWrite(REORDERED, fingerprintOfOriginal)).isEqualTo(Match.SAME);
+    assertThat(compareWrite(ORIGINAL, LEGACY_FINGERPRINT_OF_ORIGINAL)).isEqualTo(Match.SAME);
+    assertThat(compareWrite(REORDERED, LEGACY_FINGERPRINT_OF_ORIGINAL)).isEqualTo(Match.SAME);
   }
 
   @Test
@@ -37,13 +36,21 @@ class WriteFingerprintsTest {
         .isEqualTo(Match.UNKNOWN);
   }
 
+  @Test
+  void unconditionalWriteDiffersFromLegacyFingerprintOfAnotherWrite() {
+    assertThat(compareWrite("", LEGACY_FINGERPRINT_OF_ORIGINAL)).isEqualTo(Match.DIFFERENT);
+  }
+
   private static Match compareWrite(String conditions, long storedFingerprint) {
     return WriteFingerprints.compareRun(SCHEMA, createRun(conditions), storedFingerprint);
   }
 
   private static WriteRun createRun(String conditions) {
     byte[] json =
-        ("{'op':'upsert','row':{'id':1,'stock':1}," + conditions + "}")
+        ("{'op':'upsert','row':{'id':1,'stock':1}"
+                + (conditions.isEmpty() ? "" : ",")
+                + conditions
+                + "}")
             .replace('\'', '"')
             .getBytes(UTF_8);
     byte[] write = new JsonRequestParser(SCHEMA).parseOperation(json, 0, json.length).toByteArray();
