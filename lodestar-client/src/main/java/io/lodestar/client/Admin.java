@@ -145,7 +145,10 @@ public final class Admin {
       String table, String source, RestoreOptions options) {
     return withGeneration(
         table,
-        generation -> new RestoreCall(context, generation.version()).start(table, source, options));
+        generation ->
+            context.failOnClose(
+                new RestoreCall(context, generation.version()).start(table, source, options),
+                ClientContext::newClosedDuringMutationException));
   }
 
   /** Returns the tables in the cluster's blob store, of any cluster, by name. */
@@ -199,11 +202,13 @@ public final class Admin {
   }
 
   public CompletableFuture<TableInfo> addColumnAsync(String table, Column column) {
-    return changeTable(
-            AdminRpcs.ADD_COLUMN,
-            table,
-            (id, uuid, version) -> new AdminRpcs.AddColumn(id, table, uuid, column))
-        .thenApplyAsync(context::updateTableInfo, context.getLoop());
+    return context.failOnClose(
+        changeTable(
+                AdminRpcs.ADD_COLUMN,
+                table,
+                (id, uuid, version) -> new AdminRpcs.AddColumn(id, table, uuid, column))
+            .thenApplyAsync(context::updateTableInfo, context.getLoop()),
+        ClientContext::newClosedDuringMutationException);
   }
 
   /**
@@ -334,8 +339,10 @@ public final class Admin {
                     .openTable(table)
                     .thenCompose(
                         opened ->
-                            ExpiryCheck.checkRetention(
-                                opened, retention, generation.retentionMicros())),
+                            context.failOnClose(
+                                ExpiryCheck.checkRetention(
+                                    opened, retention, generation.retentionMicros()),
+                                ClientContext::newClosedException)),
         (id, uuid, version) -> new AdminRpcs.SetTableOptions(id, table, uuid, version, options));
   }
 

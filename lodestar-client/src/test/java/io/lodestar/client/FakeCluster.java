@@ -86,10 +86,13 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
   Supplier<Refusal> writeRefusals = () -> null;
   BooleanSupplier losesLeadershipAfterApply = () -> false;
   int connectionCount;
+  final RpcServer rpc = new RpcServer(this);
+
+  /** Stands for what other threads do while the next caller of {@link #execute} is suspended. */
+  Runnable beforeNextExecute = () -> {};
 
   private final List<FakeConnection> connections = new ArrayList<>();
   private final Map<Long, Session> sessions = new HashMap<>();
-  private final RpcServer rpc = new RpcServer(this);
   private long stampFloor = Long.MIN_VALUE;
 
   FakeCluster(long seed) {
@@ -137,6 +140,14 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
   void expireSessions() {
     sessions.values().forEach(session -> stampFloor = Math.max(stampFloor, session.stamp));
     sessions.clear();
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    Runnable hook = beforeNextExecute;
+    beforeNextExecute = () -> {};
+    hook.run();
+    super.execute(action);
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,14 +89,25 @@ public final class Dispatcher {
           new LodestarException(
               ErrorCode.UNAVAILABLE,
               "the client's buffer of " + config.bufferBytes() + " bytes is full");
-    } else if (closed) {
+    } else if (closed || !passToLoop(requests, deadlineNanos)) {
       freeBytes.release(cost);
       failure = ClientContext.newClosedException();
     } else {
-      loop.execute(() -> enqueue(requests, deadlineNanos));
       return;
     }
     reject(requests, failure);
+  }
+
+  /** Returns false if the requests were taken back, since a concurrent close may stop the loop. */
+  private boolean passToLoop(List<Request> requests, long deadlineNanos) {
+    var isClaimed = new AtomicBoolean();
+    loop.execute(
+        () -> {
+          if (isClaimed.compareAndSet(false, true)) {
+            enqueue(requests, deadlineNanos);
+          }
+        });
+    return !closed || !isClaimed.compareAndSet(false, true);
   }
 
   /** Refuses further requests, waits for the others if this thread may, and fails what remains. */

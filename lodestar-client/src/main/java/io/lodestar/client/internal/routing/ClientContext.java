@@ -75,6 +75,10 @@ public final class ClientContext {
     return new LodestarException(ErrorCode.FAILED_PRECONDITION, "the client is closed");
   }
 
+  public static LodestarException newClosedDuringMutationException() {
+    return new OutcomeUnknownException("the client was closed during the call");
+  }
+
   /** Converts the failure of a future, or of a call that must not be retried. */
   public static LodestarException convertFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
@@ -170,7 +174,7 @@ public final class ClientContext {
 
   /** Fetches a table's current routing. Opening a table again returns the same context. */
   public CompletableFuture<TableContext> openTable(String name) {
-    return new TableOpener(this, name).openTable();
+    return failOnClose(new TableOpener(this, name).openTable(), ClientContext::newClosedException);
   }
 
   /** Like {@link #openTable}, for diagnostics: during an outage, it may return a dropped table. */
@@ -223,8 +227,7 @@ public final class ClientContext {
   @CanIgnoreReturnValue
   public <T> T awaitMutation(Supplier<CompletableFuture<T>> call) {
     try {
-      return await(
-          call, () -> new OutcomeUnknownException("the client was closed during the call"));
+      return await(call, ClientContext::newClosedDuringMutationException);
     } catch (LodestarException e) {
       if (e.getCause() instanceof InterruptedException) {
         throw new OutcomeUnknownException(
