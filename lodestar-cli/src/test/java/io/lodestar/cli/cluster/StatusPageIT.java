@@ -29,11 +29,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -223,11 +226,18 @@ class StatusPageIT {
     }
   }
 
-  @Test
-  void includesLeaderlessBucketsInHistoryLag() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void includesLeaderlessBucketsInHistoryLag(int bucketCount) {
     var spec = ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "1h");
     try (var cluster = new ClusterFixture(directory.resolve("cluster"), spec)) {
-      Table table = cluster.client.createTable(createSpec("stock", 3));
+      Table table = cluster.client.createTable(createSpec("stock", bucketCount));
+      // A follower knows the exact age only of a change with a verified timestamp.
+      waitUntil(
+          "all clocks are verified",
+          () ->
+              IntStream.rangeClosed(1, 3)
+                  .allMatch(nodeId -> cluster.readMetric(nodeId, "lodestar_clock_verified") == 1));
       Stopwatch sinceWrite = Stopwatch.createStarted();
       writeRows(table, 1);
       openPage(cluster, 3);
@@ -237,7 +247,7 @@ class StatusPageIT {
       cluster.processes.killNode(1);
       cluster.processes.killNode(2);
 
-      waitUntil("no bucket has a leader", () -> countElements(".map .bucket.u") == 3);
+      waitUntil("no bucket has a leader", () -> countElements(".map .bucket.u") == bucketCount);
       waitUntil("the lag still grows", () -> readLagSeconds() > earlierLagSeconds + 2);
       assertThat(readText("#lag .values")).matches("worst bucket [1-9]\\d* s");
       assertThat(readField("Named readers")).isEqualTo("–");
@@ -245,7 +255,16 @@ class StatusPageIT {
       // With the blob store, the restarted node learns a lower bound.
       restartNodeOfPage(cluster, 3);
       waitUntil(
-          "the lag has a lower bound", () -> readField("History lag").matches("at least \\d+ s"));
+          "the lag has a lower bound",
+          () -> {
+            int lagSeconds = readLagSeconds();
+            if (lagSeconds >= 0) {
+              assertThat(lagSeconds)
+                  .as("the lag shown as exact")
+                  .isGreaterThan(earlierLagSeconds + 2);
+            }
+            return readField("History lag").matches("at least \\d+ s");
+          });
       assertThat(Long.parseLong(readField("History lag").replaceAll("\\D", "")))
           .isLessThanOrEqualTo(sinceWrite.elapsed().toSeconds() + 1);
       assertThat(readField("Rows, at most")).isEqualTo("–");

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -45,7 +46,7 @@ public final class HistoryLagMeter {
     // Another leader's change can be older than this process, or have arrived late.
     return offset >= changelog.getEndOffset()
             || offset < changelog.getHotStartOffset()
-            || (changelog.isLeader() && offset >= leadershipStartOffset)
+            || isOwnChange(offset)
         ? CompletableFuture.completedFuture(lagMillis)
         : readAgeMillis(offset).thenApply(ageMillis -> Math.max(lagMillis, ageMillis));
   }
@@ -64,8 +65,15 @@ public final class HistoryLagMeter {
 
   /** Returns false while the changes that look untiered may have been tiered before a restart. */
   public boolean isTieredOffsetKnown() {
-    return tieredOffsetReported
-        || (changelog.isLeader() && changelog.getTieredOffset() >= leadershipStartOffset);
+    return tieredOffsetReported || isOwnChange(changelog.getTieredOffset());
+  }
+
+  /** Returns whether the measured lag lacks the age of another leader's change. */
+  public boolean isLagLowerBound() {
+    long offset = changelog.getTieredOffset();
+    return offset < changelog.getEndOffset()
+        && !isOwnChange(offset)
+        && (offset != cachedOffset || findAgeMillis(cachedTimestampMicros).isEmpty());
   }
 
   void onTieredOffsetReported() {
@@ -90,6 +98,10 @@ public final class HistoryLagMeter {
           nowNanos
               + Math.max(MIN_SAMPLE_INTERVAL_NANOS, (nowNanos - oldest.nanos()) / SAMPLES_PER_LAG);
     }
+  }
+
+  private boolean isOwnChange(long offset) {
+    return changelog.isLeader() && offset >= leadershipStartOffset;
   }
 
   private void discardTieredSamples() {
@@ -120,11 +132,15 @@ public final class HistoryLagMeter {
     return result;
   }
 
-  /** Returns 0 unless both the timestamp and the current time come from a majority of clocks. */
   private long getAgeMillis(long timestampMicros) {
+    return findAgeMillis(timestampMicros).orElse(0);
+  }
+
+  /** Is empty unless both the timestamp and the current time come from a majority of clocks. */
+  private OptionalLong findAgeMillis(long timestampMicros) {
     ClusterClock.Reading now = clock.readTime();
     return now.verified() && changelog.getUnreliableTimes().findRange(timestampMicros).isEmpty()
-        ? TimeUnit.MICROSECONDS.toMillis(now.micros() - timestampMicros)
-        : 0;
+        ? OptionalLong.of(TimeUnit.MICROSECONDS.toMillis(now.micros() - timestampMicros))
+        : OptionalLong.empty();
   }
 }

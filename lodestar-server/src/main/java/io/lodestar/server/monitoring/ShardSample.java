@@ -39,6 +39,7 @@ record ShardSample(
    *
    * @param requestCount a counter of its changes, lookups and writes that changed nothing
    * @param historyLagMillis the age of its oldest change that is not tiered
+   * @param historyLagLowerBound whether that change may be older, as after a restart
    * @param maxRowCount its index entries, which include replaced rows until they are merged
    */
   record BucketSample(
@@ -49,6 +50,7 @@ record ShardSample(
       long requestCount,
       long lookupCount,
       long historyLagMillis,
+      boolean historyLagLowerBound,
       long maxRowCount,
       long indexBytes,
       long hotLogBytes) {

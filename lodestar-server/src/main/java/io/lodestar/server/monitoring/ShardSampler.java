@@ -69,6 +69,7 @@ final class ShardSampler {
         bucket.countRequests(),
         bucket.getLookupCount(),
         isLagKnown(bucket) ? lagMillis : BucketSample.UNKNOWN,
+        bucket.getLagMeter().isLagLowerBound(),
         index == null || !bucket.isLeader() ? BucketSample.UNKNOWN : index.estimateRowCount(),
         index == null ? BucketSample.UNKNOWN : index.getDiskBytes(),
         bucket.isLeader()

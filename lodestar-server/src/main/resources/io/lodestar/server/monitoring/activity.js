@@ -65,9 +65,9 @@ export function joinTables(status, activity) {
   }));
 }
 
-/** Returns the highest history lag of `buckets` in `seconds`, which is null if one is unknown, and as `text`. */
+/** Returns the highest history lag of `buckets` in `seconds`, which is null unless all are exact, and as `text`. */
 export function computeHistoryLag(buckets) {
   const seconds = max(buckets.map((bucket) => bucket.sample?.historyLagMillis ?? 0)) / 1000;
-  if (buckets.every((bucket) => bucket.sample?.historyLagMillis >= 0)) return { seconds, text: `${Math.round(seconds)} s` };
+  if (buckets.every((bucket) => bucket.sample?.historyLagMillis >= 0 && !bucket.sample.historyLagLowerBound)) return { seconds, text: `${Math.round(seconds)} s` };
   return { seconds: null, text: seconds >= 1 ? `at least ${Math.floor(seconds)} s` : "unknown" };
 }
