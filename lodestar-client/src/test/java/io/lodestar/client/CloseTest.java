@@ -27,7 +27,7 @@ class CloseTest {
   private static final Row KEY = Row.of("id", 1L);
   private static final int MAX_TASK_COUNT = 60;
 
-  private interface Call extends BiFunction<Lodestar, Table, CompletableFuture<?>> {}
+  interface Call extends BiFunction<Lodestar, Table, CompletableFuture<?>> {}
 
   private FakeCluster cluster;
   private Lodestar client;
