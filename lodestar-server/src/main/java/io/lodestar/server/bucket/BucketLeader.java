@@ -101,7 +101,7 @@ final class BucketLeader implements Proposer.RunListener {
    * @param minEntryAgeNanos a lower bound of the last entry's age that survives a clock jump
    */
   void startExpiry(long minEntryAgeNanos) {
-    expiry.start(Math.max(minEntryAgeNanos, estimateEntryAgeNanos()));
+    expiry.start(Math.max(minEntryAgeNanos, estimateEntryAgeNanos()), state.getEntryGaps());
   }
 
   /** Dates the last entry by the cluster time, since this replica may have applied it late. */

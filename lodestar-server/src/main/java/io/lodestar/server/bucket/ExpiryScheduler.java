@@ -27,6 +27,9 @@ final class ExpiryScheduler {
    */
   private static final long MAX_ENTRY_INTERVAL_NANOS = MIN_OUTAGE_NANOS / 2;
 
+  /** Includes a margin, because entries can be applied before a stall is detected. */
+  private static final long RECENT_GAP_NANOS = MIN_OUTAGE_NANOS + TimeUnit.SECONDS.toNanos(10);
+
   private final EventLoop loop;
   private final StallDetector stalls;
   private final long timeoutNanos;
@@ -72,11 +75,15 @@ final class ExpiryScheduler {
   /**
    * Restarts the timeouts if calls may have failed for lack of a leader. A recent entry shows that
    * they did not, except just after a stall: a leader that stalled too may have logged it before it
-   * could restart them.
+   * could restart them. Such a stall leaves a gap in the log, unlike one of this replica alone.
    */
-  void start(long entryAgeNanos) {
+  void start(long entryAgeNanos, EntryGaps gaps) {
     lastEntryNanos = loop.getNanoTime() - Math.min(entryAgeNanos, MIN_OUTAGE_NANOS);
-    if (entryAgeNanos >= MIN_OUTAGE_NANOS || stalls.hasLongStallWithin(MIN_OUTAGE_NANOS)) {
+    boolean hasRecentGap =
+        entryAgeNanos >= EntryGaps.MIN_GAP_NANOS
+            || gaps.hasGapSince(loop.getNanoTime() - RECENT_GAP_NANOS);
+    if (entryAgeNanos >= MIN_OUTAGE_NANOS
+        || (hasRecentGap && stalls.hasLongStallWithin(MIN_OUTAGE_NANOS))) {
       restartTimeouts();
     }
     if (restartsKeyAges) {

@@ -44,6 +44,8 @@ final class LogState {
   /** The last entry's {@link Entries#CLUSTER_TIME}. It is not stored. */
   private OptionalLong clusterTimeMicros = OptionalLong.empty();
 
+  private final EntryGaps entryGaps = new EntryGaps();
+
   /**
    * The last entry that {@link #sessions} reflects. After a log reset it is ahead of {@link
    * #position}, because a leader has its sessions only as of its own applied index.
@@ -99,6 +101,10 @@ final class LogState {
         : OptionalLong.of(position.timestampMicros());
   }
 
+  EntryGaps getEntryGaps() {
+    return entryGaps;
+  }
+
   WriterTable getWriters() {
     return writers;
   }
@@ -127,6 +133,7 @@ final class LogState {
           records, Entries.getFormatVersion(payload), Entries.getBaseOffset(payload), nowNanos);
       sessionIndex = index;
     }
+    entryGaps.recordEntry(findEntryTimeMicros(), nowNanos);
     return true;
   }
 

@@ -40,6 +40,7 @@ class ExpiryScenarioTest {
   private SimulatedCluster cluster;
   private SimulatedClient client;
   private Table table;
+  private int newKeyCount;
   private Map<String, String> settings =
       Map.of("session.timeout", "60s", "wal.max-size", "512KiB", "wal.retained-size", "0");
 
@@ -287,6 +288,60 @@ class ExpiryScenarioTest {
   }
 
   @Test
+  void keysExpireOnTimeIfPausedLeaderRegainsBucketThatAnotherServed() {
+    settings = Map.of("session.timeout", "60s", "balance.leader-ramp", "0");
+    startCluster(3);
+    long groupId = table.getInfo().getGroupId(0);
+    WriteResult old = increment("old");
+    writeNewKeys(1, 35);
+    SimulatedNode leader = cluster.findLeader(groupId).orElseThrow();
+    leader.getProcess().pause();
+    writeNewKeys(1, 12);
+    assertThat(cluster.findLeader(groupId).orElseThrow()).isNotEqualTo(leader);
+    leader.getProcess().resume();
+    writeNewKeys(1, 18);
+    assertThat(cluster.findLeader(groupId)).contains(leader);
+    writeNewKeys(1, 5);
+
+    assertThat(increment("old")).as("the result after the expiry").isNotEqualTo(old);
+  }
+
+  @Test
+  void keyOutlastsShortPauseDuringWhichNoLeaderServes() {
+    startCluster(3);
+    WriteResult original = increment("key");
+    writeNewKeys(1, 45);
+    SimulatedNode leader = cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    followers.forEach(node -> node.getProcess().pause());
+    leader.kill();
+    runSeconds(12);
+    followers.forEach(node -> node.getProcess().resume());
+    runSeconds(20);
+
+    assertThat(increment("key")).as("repetition after the pause").isEqualTo(original);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "outage-suspends-key-expiry",
+      symptom = "(?s)new keys after the outage.*idempotency keys take")
+  void loadWithinKeyLimitContinuesAfterOutage() {
+    settings = Map.of("session.timeout", "60s", "wal.max-size", "256KiB", "wal.retained-size", "0");
+    startCluster(1);
+    writeNewKeys(55, 130);
+    cluster.getNode(1).kill();
+    runSeconds(25);
+    cluster.getNode(1).start();
+    cluster.awaitHealthy();
+
+    assertThatCode(() -> writeNewKeys(55, 70))
+        .as("new keys after the outage")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void resultsOfKilledClientsDoNotFailBulkWrites() {
     settings = Map.of("memory.budget", "1MiB");
     startCluster(1);
@@ -388,6 +443,16 @@ class ExpiryScenarioTest {
         .mapToLong(node -> node.listBuckets().getFirst().estimateSessionBytes())
         .max()
         .orElseThrow();
+  }
+
+  private void writeNewKeys(int keysPerSecond, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      IntStream.range(0, keysPerSecond)
+          .mapToObj(_ -> table.writeAsync(INCREMENT, "new" + newKeyCount++))
+          .toList()
+          .forEach(this::await);
+      runSeconds(1);
+    }
   }
 
   private void writeBurst(Table target, int writeCount) {
