@@ -12,6 +12,7 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ExecutionOptions;
+import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
@@ -177,6 +178,13 @@ final class BufferTopology {
     TableBinding binding = input.binding();
     boolean isCheckpointed =
         rows.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
+    // Without barrier alignment, a checkpoint contains changes that follow the sources' offsets.
+    if (unionRows != null
+        && rows.getExecutionEnvironment().getCheckpointingConsistencyMode()
+            == CheckpointingMode.AT_LEAST_ONCE
+        && isCheckpointed) {
+      unionRows = unionRows.withDuplicates();
+    }
     var keySelector = new PrimaryKeySelector(binding);
     var writtenProjection = new FieldProjection(binding.rowType(), input.writtenFields());
     var keyProjection = new FieldProjection(binding.rowType(), keySelector.getKeyFields());

@@ -6,6 +6,7 @@ import io.lodestar.flink.ProgressMarkers;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.BooleanSerializer;
@@ -83,6 +84,7 @@ final class RetractionBuffer extends KeyedBuffer {
       var peerState = getOperatorStateBackend().getBroadcastState(UnionRows.createPeerDescriptor());
       unionRows = unionRows.withPeers(peerState.entries());
       peerState.putAll(unionRows.peerIdsById());
+      unionRows = restoreDuplicateHandling(unionRows);
     }
     if (getsUnmatchedRetractions) {
       hasRow =
@@ -143,6 +145,19 @@ final class RetractionBuffer extends KeyedBuffer {
   public void onEventTime(InternalTimer<String, Long> timer) throws Exception {
     requireNonNull(arrivalMillis).clear();
     super.onEventTime(timer);
+  }
+
+  /** A job with exactly-once checkpoints can resume the state of one with at-least-once. */
+  private UnionRows restoreDuplicateHandling(UnionRows planned) throws Exception {
+    var state =
+        getOperatorStateBackend()
+            .getBroadcastState(
+                new MapStateDescriptor<>(
+                    "union-duplicates-v1", BooleanSerializer.INSTANCE, BooleanSerializer.INSTANCE));
+    if (planned.receivesDuplicates()) {
+      state.put(true, true);
+    }
+    return state.contains(true) ? planned.withDuplicates() : planned;
   }
 
   private void scheduleTimeoutCheck() {

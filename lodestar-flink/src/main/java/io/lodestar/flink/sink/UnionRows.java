@@ -36,12 +36,15 @@ import org.jspecify.annotations.Nullable;
  *     belongs to the most similar row, because a nondeterministic value can differ.
  * @param peerIdsById for a branch, those of the last job that had it. None of them is its edited
  *     form.
+ * @param receivesDuplicates whether the state can contain changes that a replay repeats. Each
+ *     branch then has at most one row per key.
  */
 record UnionRows(
     FieldProjection writtenFields,
     boolean retractsUnseenRows,
     Map<Long, UnionBranch> branchesById,
-    Map<Long, long[]> peerIdsById)
+    Map<Long, long[]> peerIdsById,
+    boolean receivesDuplicates)
     implements Serializable {
   UnionRows(FieldProjection writtenFields, boolean retractsUnseenRows, List<UnionBranch> branches) {
     this(
@@ -49,7 +52,8 @@ record UnionRows(
         retractsUnseenRows,
         branches.stream()
             .collect(Collectors.toMap(UnionBranch::id, branch -> branch, (first, second) -> first)),
-        Map.of());
+        Map.of(),
+        false);
   }
 
   static MapStateDescriptor<Long, long[]> createPeerDescriptor() {
@@ -62,7 +66,12 @@ record UnionRows(
     Map<Long, long[]> peers = new HashMap<>(ImmutableMap.copyOf(restoredPeers));
     long[] ids = Longs.toArray(branchesById.keySet());
     branchesById.keySet().forEach(id -> peers.put(id, ids));
-    return new UnionRows(writtenFields, retractsUnseenRows, branchesById, peers);
+    return new UnionRows(
+        writtenFields, retractsUnseenRows, branchesById, peers, receivesDuplicates);
+  }
+
+  UnionRows withDuplicates() {
+    return new UnionRows(writtenFields, retractsUnseenRows, branchesById, peerIdsById, true);
   }
 
   @SuppressWarnings("unchecked")
@@ -104,6 +113,9 @@ record UnionRows(
           .ifPresent(index -> rows.remove(index.intValue()));
     }
     if (!isRetraction) {
+      if (receivesDuplicates) {
+        rows.removeIf(row -> row.f0 == branchId);
+      }
       rows.add(Tuple2.of(branchId, writtenFields.projectRow(change)));
     }
     if (rows.isEmpty()) {

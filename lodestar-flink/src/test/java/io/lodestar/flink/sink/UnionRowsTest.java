@@ -81,6 +81,20 @@ class UnionRowsTest {
         .isEqualTo(INSERT);
   }
 
+  @Test
+  void replayedChangesLeaveOneRowPerBranch() throws IOException {
+    UnionRows job = originalJob.withDuplicates();
+    applyChange(job, OTHER_ID, INSERT, 40);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      applyChange(job, ORIGINAL_ID, INSERT, 5);
+      applyChange(job, ORIGINAL_ID, UPDATE_BEFORE, 5);
+      applyChange(job, ORIGINAL_ID, UPDATE_AFTER, 6);
+    }
+
+    assertThat(applyChange(job, ORIGINAL_ID, DELETE, 6).getInt(0)).isEqualTo(40);
+    assertThat(applyChange(job, OTHER_ID, DELETE, 40).getRowKind()).isEqualTo(DELETE);
+  }
+
   private RowData applyChange(UnionRows job, long branchId, RowKind kind, int value)
       throws IOException {
     return job.applyChange(state, new StreamRecord<>(GenericRowData.ofKind(kind, value), branchId));
