@@ -21,12 +21,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
+import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restarted or resumed job continues as it was planned, or fails. */
 @Timeout(600)
@@ -38,6 +44,9 @@ class RecoveryIT {
   private static final String COLUMNS = "id INT, units BIGINT";
   private static final String COPY =
       "INSERT INTO stock_copy (id, units) SELECT * FROM stock WHERE units >= 0";
+
+  private static final String SALES_BY_SKU =
+      "INSERT INTO sold SELECT sku, store, SUM(units), MAX(id) FROM sales GROUP BY sku, store HAVING SUM(units) > 0";
 
   private static final String UNION_BRANCH = "SELECT -id, 1 FROM timed_events";
   private static final String UNMAPPED_STATE = "Cannot map checkpoint/savepoint state";
@@ -256,6 +265,125 @@ class RecoveryIT {
         resumeSharedScan(
             UNION_BRANCH
                 + " UNION ALL SELECT -id, SUM(units) FROM timed_events GROUP BY id, TUMBLE(created_at, INTERVAL '1' HOUR)"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SALES_BY_SKU,
+        "INSERT INTO sold SELECT sku, store, units * 2, id FROM sales ORDER BY units DESC, id LIMIT 3 ON CONFLICT DO DEDUPLICATE"
+      })
+  void savepointIsRefusedIfAddedColumnReordersState(String statement) {
+    String savepoint = stopAndAddSalesColumn(statement, Map.of());
+
+    assertThat(flink.waitForFailure(resumeJob(statement, savepoint)))
+        .contains("declare the job's source tables with the columns that they had");
+
+    var environment =
+        cluster.createEnvironment(
+            flink.getSettings(Map.of("execution.state-recovery.path", savepoint)));
+    environment.executeSql(
+        """
+        CREATE TEMPORARY TABLE sales (id INT PRIMARY KEY NOT ENFORCED, store INT NOT NULL, sku INT NOT NULL, units INT NOT NULL)
+        WITH ('connector' = 'lodestar', 'servers' = '%s')"""
+            .formatted(cluster.processes.getServers()));
+    checkDeletesSale(FlinkCluster.submitJob(environment, statement));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO sold SELECT sku, store, units * 2, id FROM sales ON CONFLICT DO DEDUPLICATE",
+        "INSERT INTO sold SELECT sku, MIN(store), SUM(units), MAX(id) FROM sales GROUP BY sku HAVING SUM(units) > 0 ON CONFLICT DO DEDUPLICATE"
+      })
+  void savepointResumesIfAddedColumnReordersOnlyTheScan(String statement) {
+    checkDeletesSale(resumeJob(statement, stopAndAddSalesColumn(statement, Map.of())));
+  }
+
+  /** With this description mode, the first job stores no column order, like earlier releases. */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-added-column-reorders-old-state",
+      symptom = "the rows after the delete")
+  void savepointWithoutColumnOrderResumesAfterColumnIsAdded() {
+    String savepoint =
+        stopAndAddSalesColumn(
+            SALES_BY_SKU, Map.of("pipeline.vertex-description-mode", "CASCADING"));
+
+    JobID job = resumeJob(SALES_BY_SKU, savepoint);
+
+    checkDeletesSale(job);
+  }
+
+  /** The stream repeats an insert, as the replay after a checkpoint without alignment does. */
+  @Test
+  void unionDeletesReplayedRowWithAtLeastOnceCheckpoints() {
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("execution.checkpointing.mode", "AT_LEAST_ONCE");
+    settings.put("table.exec.sink.upsert-materialize", "NONE");
+    settings.put("parallelism.default", "1");
+    var environment =
+        (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
+    var changes =
+        Stream.of(RowKind.INSERT, RowKind.INSERT, RowKind.DELETE)
+            .map(kind -> org.apache.flink.types.Row.ofKind(kind, 1, 1L));
+    environment.createTemporaryView(
+        "replayed",
+        environment.fromChangelogStream(
+            environment
+                .execEnv()
+                .fromData(
+                    Stream.concat(changes, Stream.of(org.apache.flink.types.Row.of(2, 2L)))
+                        .toList(),
+                    Types.ROW(Types.INT, Types.LONG))));
+    JobID job =
+        FlinkCluster.submitJob(
+            environment,
+            "INSERT INTO stock_copy SELECT * FROM replayed UNION ALL SELECT * FROM stock");
+    Polling.waitUntil(
+        "the job has written the last row",
+        TIMEOUT,
+        () -> cluster.scanRows("stock_copy").contains(createRow(2, 2)));
+
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows("stock_copy")).containsExactly(createRow(2, 2));
+  }
+
+  /** Returns the savepoint of a job that has written the result of one sale. */
+  private String stopAndAddSalesColumn(String statement, Map<String, String> settings) {
+    cluster
+        .createTable(
+            "sales", "id INT, store INT NOT NULL, sku INT NOT NULL, units INT NOT NULL", "id")
+        .upsertRow(createSale(101));
+    cluster.createTable("sold", "sku INT, store INT, units INT, last_id INT", "sku", "store");
+    JobID job = startJob(statement, settings);
+    waitForSoldSku(101);
+    String savepoint = flink.stopWithSavepoint(job, false);
+    cluster.client.getAdmin().addColumn("sales", Column.parse("note STRING"));
+    return savepoint;
+  }
+
+  /** The second sale has the bucket of the first, so its result follows the delete. */
+  private void checkDeletesSale(JobID job) {
+    Table sales = cluster.client.openTable("sales");
+    sales.deleteRow(Row.of("id", 1));
+    sales.upsertRow(createSale(102));
+    waitForSoldSku(102);
+    flink.stopWithSavepoint(job, true);
+    assertThat(cluster.scanRows("sold")).as("the rows after the delete").hasSize(1);
+  }
+
+  private void waitForSoldSku(int sku) {
+    Table sold = cluster.client.openTable("sold");
+    Polling.waitUntil(
+        "the result has sku " + sku,
+        TIMEOUT,
+        () -> sold.lookupRow(Row.of("sku", sku).withValue("store", 7)).isPresent());
+  }
+
+  private static Row createSale(int sku) {
+    return Row.of("id", 1).withValue("store", 7).withValue("sku", sku).withValue("units", 50);
   }
 
   private JobID resumeSharedScan(String branch) {

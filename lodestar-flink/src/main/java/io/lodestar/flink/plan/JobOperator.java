@@ -64,6 +64,11 @@ public final class JobOperator {
         .findFirst();
   }
 
+  /** Returns the id by which a savepoint maps state to the operator. */
+  public String getId() {
+    return config.getOperatorID().toHexString();
+  }
+
   public String getName() {
     return config.getOperatorName();
   }

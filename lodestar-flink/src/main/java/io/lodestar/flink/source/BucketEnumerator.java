@@ -31,6 +31,8 @@ final class BucketEnumerator
   private final Set<Integer> unacknowledgedSubtasks = new TreeSet<>();
   private final String keyDigest;
   private final Supplier<Optional<RetractionRules>> jobAnalysis;
+  private final Supplier<StateColumns> columnAnalysis;
+  private StateColumns stateColumns;
   private @Nullable RetractionRules rules;
   private boolean planned;
 
@@ -39,17 +41,21 @@ final class BucketEnumerator
       SplitEnumeratorContext<BucketSplit> context,
       Callable<List<BucketSplit>> planner,
       EnumeratorState state,
-      Supplier<Optional<RetractionRules>> jobAnalysis) {
+      Supplier<Optional<RetractionRules>> jobAnalysis,
+      Supplier<StateColumns> columnAnalysis) {
+    this.columnAnalysis = columnAnalysis;
     this.jobAnalysis = jobAnalysis;
     this.context = context;
     this.planner = planner;
     planned = state.planned();
     keyDigest = state.keyDigest();
+    stateColumns = state.stateColumns();
     unassignedSplits = new ArrayList<>(state.unassignedSplits());
   }
 
   @Override
   public void start() {
+    stateColumns = columnAnalysis.get();
     rules = jobAnalysis.get().orElse(null);
     if (planned) {
       return;
@@ -117,7 +123,7 @@ final class BucketEnumerator
         "checkpoint %s is declined because subtasks %s have not acknowledged their splits",
         checkpointId,
         unacknowledgedSubtasks);
-    return new EnumeratorState(planned, List.copyOf(unassignedSplits), keyDigest);
+    return new EnumeratorState(planned, List.copyOf(unassignedSplits), keyDigest, stateColumns);
   }
 
   @Override

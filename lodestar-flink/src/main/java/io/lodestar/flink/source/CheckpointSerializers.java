@@ -3,15 +3,20 @@ package io.lodestar.flink.source;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.flink.StateSerializer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 
 /** The formats of the source's state in checkpoints and savepoints. */
 final class CheckpointSerializers {
-  /** Skips 3, so that the splits in an enumerator's state have the enumerator's version. */
+  /**
+   * Skips 3, so that the splits in an enumerator's state can be read by the enumerator's version.
+   */
   private static final int SPLIT_VERSION = 4;
 
-  private static final int ENUMERATOR_VERSION = 4;
+  private static final int ENUMERATOR_VERSION = 5;
 
   /** The first enumerator version of a connector with key pruning. */
   static final int KEY_DIGEST_VERSION = 3;
@@ -28,6 +33,7 @@ final class CheckpointSerializers {
             output.writeVarInt(state.unassignedSplits().size());
             state.unassignedSplits().forEach(split -> writeSplit(split, output));
             output.writeString(state.keyDigest());
+            writeStateColumns(state.stateColumns(), output);
           },
           (version, input) ->
               new EnumeratorState(
@@ -35,9 +41,31 @@ final class CheckpointSerializers {
                   Stream.generate(() -> readSplit(version, input))
                       .limit(input.readCount())
                       .toList(),
-                  version < KEY_DIGEST_VERSION ? "" : input.readString()));
+                  version < KEY_DIGEST_VERSION ? "" : input.readString(),
+                  version < 5 ? StateColumns.NONE : readStateColumns(input)));
 
   private CheckpointSerializers() {}
+
+  private static void writeStateColumns(StateColumns columns, ByteWriter output) {
+    output.writeVarInt(columns.namesByEdge().size());
+    columns
+        .namesByEdge()
+        .forEach(
+            (edge, names) -> {
+              output.writeString(edge);
+              output.writeVarInt(names.size());
+              names.forEach(output::writeString);
+            });
+  }
+
+  private static StateColumns readStateColumns(ByteReader input) {
+    Map<String, List<String>> namesByEdge = new TreeMap<>();
+    for (int count = input.readCount(); count > 0; count--) {
+      namesByEdge.put(
+          input.readString(), Stream.generate(input::readString).limit(input.readCount()).toList());
+    }
+    return new StateColumns(namesByEdge);
+  }
 
   private static void writeSplit(BucketSplit split, ByteWriter output) {
     StateSerializer.writeUuid(split.tableUuid(), output);

@@ -8,4 +8,11 @@ import java.util.List;
  * @param keyDigest identifies the filter that selected the buckets; empty if all were planned
  */
 public record EnumeratorState(
-    boolean planned, List<BucketSplit> unassignedSplits, String keyDigest) {}
+    boolean planned,
+    List<BucketSplit> unassignedSplits,
+    String keyDigest,
+    StateColumns stateColumns) {
+  public EnumeratorState(boolean planned, List<BucketSplit> unassignedSplits, String keyDigest) {
+    this(planned, unassignedSplits, keyDigest, StateColumns.NONE);
+  }
+}

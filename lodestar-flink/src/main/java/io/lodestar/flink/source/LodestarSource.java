@@ -228,7 +228,8 @@ public final class LodestarSource
           context,
           this::planSplits,
           new EnumeratorState(false, List.of(), keyDigest),
-          () -> analyzeJob(context));
+          () -> analyzeJob(context),
+          () -> analyzeStateColumns(context, state));
     }
     if (!state.keyDigest().isEmpty() && !state.keyDigest().equals(keyDigest)) {
       throw new InvalidJobStateException(
@@ -236,7 +237,12 @@ public final class LodestarSource
               .formatted(binding.tableName(), binding.table().bucketKey()),
           null);
     }
-    return new BucketEnumerator(context, this::planSplits, state, () -> analyzeJob(context));
+    return new BucketEnumerator(
+        context,
+        this::planSplits,
+        state,
+        () -> analyzeJob(context),
+        () -> analyzeStateColumns(context, state));
   }
 
   @Override
@@ -296,6 +302,14 @@ public final class LodestarSource
         JobOperator.findSource(context)
             .map(source -> RetractionRules.analyzeJob(source, binding, findDifferingMetadata()))
             .orElse(RetractionRules.NONE));
+  }
+
+  private StateColumns analyzeStateColumns(
+      SplitEnumeratorContext<BucketSplit> context, EnumeratorState restored) {
+    StateColumns columns =
+        JobOperator.findSource(context).map(StateColumns::analyzeJob).orElse(StateColumns.NONE);
+    columns.checkSameOrder(restored.stateColumns(), binding.tableName());
+    return columns;
   }
 
   /** Returns an empty string if there is no filter. */

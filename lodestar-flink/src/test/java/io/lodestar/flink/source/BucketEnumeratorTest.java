@@ -21,7 +21,11 @@ class BucketEnumeratorTest {
     List<BucketSplit> splits = List.of(new BucketSplit(UUID.randomUUID(), 0, 0, 0, 0, 0));
     var enumerator =
         new BucketEnumerator(
-            context, List::of, new EnumeratorState(true, splits, ""), Optional::empty);
+            context,
+            List::of,
+            new EnumeratorState(true, splits, ""),
+            Optional::empty,
+            () -> StateColumns.NONE);
     assertThat(enumerator.snapshotState(1).unassignedSplits()).isEqualTo(splits);
 
     enumerator.addReader(0);
