@@ -8,6 +8,9 @@ Status: open if the wiped node starts, or restarts, after the declaration.
 - **Fix:** Leading after a declaration needs an answer that names the lost node from every survivor. An intact survivor's answer to the wiped node's present process that does not name it therefore proves that the wipe came first. The new log then starts, if no other survivor is wiped.
 - **What the fix exposed:** [The former disk may return](bug-returning-disk-conflicts-with-new-epoch.md).
 - **Why the rest stays:** If the other survivor knew of the loss first, it holds the same state as when the wiped node led alone, acknowledged writes and then started without its volume. Only another declaration can give those up.
-- **Unfinished attempt:** A leader serves after a declaration only once history has recorded its epoch. If history has none, and the bucket has several replicas, the wiped node has therefore not served since. Only the Raft part was written. It would leave buckets with an earlier epoch waiting.
+- **Rejected attempt:** A leader serves after a declaration only once history has recorded its epoch, so the wiped node started a new log whenever history had none. That made the expected failure pass, but a review rejected it, by reading:
+  - A node that only starts without its volume would give up the untiered writes on that volume. They were acknowledged, and not only the lost node held them. Today the bucket waits, and keeps them if the volume returns.
+  - It takes any reported end of history for current, and the placement's voter count for that of the lost log, whose sole voter may have served without an epoch.
+  - Buckets with an earlier epoch would still wait.
 - **Tests:** `NewTableScenarioTest.survivorsWithoutLogStartNewLogAlthoughOneIsWiped` failed before the fix. `survivorThatIsWipedAfterTheDeclarationStartsNewLog` is expected to fail.
 - **Cost:** None.
