@@ -61,8 +61,7 @@ final class Follower {
       if (index > log.getLastIndex()
           || (index > log.getStartIndex() && log.getTerm(index) != entry.term())) {
         int byteCount = entry.payload().length;
-        if (entry.type() == Entry.COMMAND
-            && !hasSpace(append, index, mayUseReserve(entry), byteCount)) {
+        if (isDroppable(entry) && !hasSpace(append, index, mayUseReserve(entry), byteCount)) {
           dropped = new DroppedEntry(state.term, index, mayUseReserve(entry), byteCount);
           index--;
           break;
@@ -127,11 +126,19 @@ final class Follower {
   }
 
   /**
-   * A leader must commit its term's first entry, and the command that starts a pending epoch,
-   * before any replica can apply, tier and compact the entries before them.
+   * The command that starts an epoch is as small and rare as the configuration before it. Between
+   * the two nothing is tiered or compacted, so waiting would free no space.
+   */
+  private boolean isDroppable(Entry entry) {
+    return entry.type() == Entry.COMMAND && !state.context.startsEpoch(entry.payload());
+  }
+
+  /**
+   * A leader must commit its term's first entry before any replica can apply, tier and compact the
+   * entries before it.
    */
   private boolean mayUseReserve(Entry command) {
-    return command.term() < state.term || state.context.startsEpoch(command.payload());
+    return command.term() < state.term;
   }
 
   /** Returns whether a command may be appended. */

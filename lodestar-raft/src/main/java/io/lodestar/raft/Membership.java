@@ -148,6 +148,11 @@ final class Membership {
         && removeDepartedNodes(configuration, List.of(nodeId)).isEmpty();
   }
 
+  boolean hasDepartedMember(long commitIndex) {
+    Configuration committed = getCommitted(commitIndex);
+    return committed.listMembers().stream().anyMatch(nodeId -> hasDeparted(committed, nodeId));
+  }
+
   private boolean hasLostMajority(Configuration configuration) {
     return removeDepartedNodes(configuration, configuration.voters()).size()
         <= configuration.voters().size() / 2;

@@ -399,6 +399,12 @@ public final class RaftReplica {
     return state.term;
   }
 
+  /** Returns the end of the entries that are known to have committed before a member was lost. */
+  public long getIntactCommitIndex() {
+    // A departure may have reduced the quorum before this replica saw the placement that shows it.
+    return state.membership.hasDepartedMember(state.commitIndex) ? 0 : state.intactCommitIndex;
+  }
+
   public long getCommitIndex() {
     return state.commitIndex;
   }

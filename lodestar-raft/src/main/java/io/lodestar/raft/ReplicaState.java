@@ -39,6 +39,12 @@ final class ReplicaState {
   /** Invariant: log start &lt;= commitIndex &lt;= last index. */
   long commitIndex;
 
+  /**
+   * The commit index, without the entries that were committed since a member was lost. Those may
+   * replace others that the lost member had committed. It is the one that is stored.
+   */
+  long intactCommitIndex;
+
   /** The end of the prefix that is fsynced. Below the log start while a reset is not. */
   long durableIndex;
 
@@ -98,6 +104,7 @@ final class ReplicaState {
     durableIndex = log.getLastIndex();
     appliedIndex = log.getStartIndex();
     commitIndex = Math.clamp(hardState.commitIndex(), appliedIndex, durableIndex);
+    intactCommitIndex = commitIndex;
   }
 
   /** Returns true if applying the entries up to {@code index} would delay a new leader. */
@@ -168,7 +175,7 @@ final class ReplicaState {
   void saveHardState() {
     var hardState =
         new HardState(
-            term, votedFor, recovering && !hasVolatileMark, dataLost, unproven, commitIndex);
+            term, votedFor, recovering && !hasVolatileMark, dataLost, unproven, intactCommitIndex);
     checkState(
         hardState.canFollow(savedHardState),
         "group=%s would lower its term or vote twice in one: %s follows %s",
@@ -208,7 +215,7 @@ final class ReplicaState {
       // A restarted controller replica must apply the placement that a new learner waits for.
       saveHardState();
     } else if (bytesSinceSave >= COMMIT_SAVE_INTERVAL_BYTES
-        && commitIndex > savedHardState.commitIndex()) {
+        && intactCommitIndex > savedHardState.commitIndex()) {
       saveHardState();
     }
     syncNeeded = true;
@@ -219,6 +226,7 @@ final class ReplicaState {
     log.reset(start);
     membership.reset(start.configuration());
     commitIndex = start.snapshot().index();
+    intactCommitIndex = commitIndex;
     requireSnapshot();
     syncNeeded = true;
   }
@@ -244,6 +252,9 @@ final class ReplicaState {
     }
     boolean hadUncommittedConfiguration = commitIndex < membership.getLatestIndex();
     commitIndex = index;
+    if (context.getLostNodes().isEmpty() || !membership.hasLostMember(index)) {
+      intactCommitIndex = index;
+    }
     if (hadUncommittedConfiguration) {
       // Otherwise a recovery round after a power loss would wait for a removed node or a learner.
       saveHardState();

@@ -157,6 +157,39 @@ class RecoveryScenarioTest extends RaftScenario {
   }
 
   @Test
+  void tailThatSoleSurvivorCommitsIsIntactOnlyInTheNewEpoch() {
+    cluster.isolate(first.id);
+    long intactIndex = first.raft.getCommitIndex();
+    long tailIndex = cluster.propose(first);
+    second.crash();
+    third.crash();
+    first.setLostNodes(Set.of(second.id, third.id));
+    for (int tick = 0; tick < 100 && first.raft.getCommitIndex() < tailIndex; tick++) {
+      cluster.runTicks(1);
+    }
+
+    assertThat(first.raft.getCommitIndex()).isGreaterThanOrEqualTo(tailIndex);
+    assertThat(first.raft.getIntactCommitIndex()).isEqualTo(intactIndex);
+    first.crash();
+    cluster.restart(first);
+    assertThat(first.raft.getIntactCommitIndex()).isLessThanOrEqualTo(intactIndex);
+    cluster.runTicks(50);
+    assertThat(first.raft.getIntactCommitIndex()).isGreaterThan(tailIndex);
+  }
+
+  @Test
+  void noEntryIsIntactIfDepartedMembersReduceTheQuorum() {
+    cluster.isolate(third.id);
+    setPlacement(new Placement(2, List.of(3, 4), false));
+    third.setLostNodes(Set.of(4));
+    assertThat(third.raft.getIntactCommitIndex()).isPositive();
+
+    third.raft.setSurvivors(List.of(third.id));
+
+    assertThat(third.raft.getIntactCommitIndex()).isZero();
+  }
+
+  @Test
   void survivorOfOutdatedConfigurationDoesNotLeadAlone() {
     ModelNode fourth = cluster.getNode(4);
     cluster.isolate(third.id);

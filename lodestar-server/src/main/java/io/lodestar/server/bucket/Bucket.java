@@ -263,11 +263,12 @@ public final class Bucket implements StateMachine {
    * @return whether a flush of the index would allow a later cut
    */
   public boolean compactLog(long maxIndex) {
-    if (isAwaitingEpoch()) {
-      // The next epoch must compare the tail with history.
+    // The next epoch must compare the tail with history.
+    long intactIndex = getIntactIndex();
+    if (intactIndex < 0) {
       return false;
     }
-    LogPosition tiered = hotLog.findCutPosition(maxIndex);
+    LogPosition tiered = hotLog.findCutPosition(Math.min(maxIndex, intactIndex));
     boolean isPinned = rows.isComplete() && tiered.index() > flushedIndex;
     boolean awaitsFlush = isPinned && !context.index().isFlushFailing();
     hotLog.cut(
@@ -523,7 +524,21 @@ public final class Bucket implements StateMachine {
 
   /** See {@link Changelog#canTier}. */
   boolean canTier() {
-    return isLeader() || (replica.isElectedInCommittedEpoch() && !diverged && !isAwaitingEpoch());
+    return isLeader()
+        || (replica.isElectedInCommittedEpoch()
+            && !diverged
+            && getAppliedIndex() <= getIntactIndex());
+  }
+
+  /**
+   * Returns the last entry that no pending epoch can replace, or -1 if that is unknown. A full
+   * follower can take the leader's uncommitted entries only once these are tiered and cut.
+   */
+  private long getIntactIndex() {
+    if (EpochStarter.getRequiredNumber(replica, table) > state.getEpoch().number()) {
+      return -1;
+    }
+    return replica.hasLostMember() ? replica.getIntactCommitIndex() : Long.MAX_VALUE;
   }
 
   LogState getState() {

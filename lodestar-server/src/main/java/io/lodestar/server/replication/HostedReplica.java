@@ -275,6 +275,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public long getIntactCommitIndex() {
+    return raft.getIntactCommitIndex();
+  }
+
+  @Override
   public long getLastIndex() {
     return log.getLastIndex();
   }

@@ -73,6 +73,9 @@ public interface Replica {
 
   long getCommitIndex();
 
+  /** See {@link RaftReplica#getIntactCommitIndex}. */
+  long getIntactCommitIndex();
+
   long getLastIndex();
 
   /** Returns the index of {@link #getLogStart}; the log holds the entries after it. */

@@ -4,9 +4,9 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -15,27 +15,35 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both followers' disks fill during a blob outage, and one of them is declared lost. */
 class LostNodeOnFullDisksScenarioTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(new Simulation(1), 3, Map.of("index.memory", "64MiB"));
-  private final Scenario scenario =
-      new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 3));
 
   @Test
   void fullFollowerTakesTheEntryOfTheEpoch() {
-    assertServesAfterOutage(1);
+    assertServesAfterOutage(createScenario(1), 1, /* restartsSurvivors= */ false);
   }
 
-  @Test
-  @ExpectedFailure(bug = "lost-node-on-full-disks", symptom = "serving leader after the outage")
-  void leaderServesAlthoughItsUncommittedEntriesExceedTheReserve() {
-    assertServesAfterOutage(100);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderServesAlthoughItsUncommittedEntriesExceedTheReserve(boolean restartsSurvivors) {
+    assertServesAfterOutage(createScenario(1), 100, restartsSurvivors);
+  }
+
+  /** Another bucket uses up the reserve between a bucket's new configuration and its epoch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bucketsThatShareTheReserveAllStartTheirEpochs(boolean restartsSurvivors) {
+    assertServesAfterOutage(createScenario(3), 100, restartsSurvivors);
   }
 
   @Test
   void survivorWithoutFreeBytesStoresTheDeclarations() {
+    Scenario scenario = createScenario(1);
     scenario.stopLoad();
     scenario.workload.allowEpochChange();
     SimulatedNode survivor = scenario.awaitLeader();
@@ -57,6 +65,7 @@ class LostNodeOnFullDisksScenarioTest {
 
   @Test
   void failedDeclarationNamesTheNodeThatCannotStoreIt() {
+    Scenario scenario = createScenario(1);
     scenario.stopLoad();
     SimulatedNode lost = scenario.listFollowers().getFirst();
     SimulatedNode survivor = scenario.listFollowers().getLast();
@@ -76,20 +85,29 @@ class LostNodeOnFullDisksScenarioTest {
         .hasMessageContaining("No space left on device");
   }
 
-  private void assertServesAfterOutage(int uncommittedWriteCount) {
+  private Scenario createScenario(int bucketCount) {
+    return new Scenario(cluster, Workload.createOnHealthyCluster(cluster, bucketCount, 3));
+  }
+
+  private void assertServesAfterOutage(
+      Scenario scenario, int uncommittedWriteCount, boolean restartsSurvivors) {
     scenario.stopLoad();
     scenario.workload.allowEpochChange();
     Replica leader = scenario.getReplica(scenario.awaitLeader());
     List<SimulatedNode> followers = scenario.listFollowers();
+    boolean hasOtherBuckets = followers.getFirst().listBuckets().size() > 1;
     cluster.getBlobs().setFaultInjector((_, _) -> true);
     followers.forEach(
         node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (2 << 20)));
     for (int stock = 0;
         stock < 1000 && leader.getLastIndex() - leader.getCommitIndex() < uncommittedWriteCount;
         stock++) {
-      scenario.client.write(
-          new Operation(
-              Operation.Kind.UPSERT, KEY, stock, (stock % 2 == 0 ? "m" : "n").repeat(4000)));
+      String text = (stock % 2 == 0 ? "m" : "n").repeat(4000);
+      scenario.client.write(new Operation(Operation.Kind.UPSERT, KEY, stock, text));
+      if (hasOtherBuckets && leader.getLastIndex() - leader.getCommitIndex() < 3) {
+        var otherKey = new ItemKey(1001 + stock % 20, 0);
+        scenario.otherClient.write(new Operation(Operation.Kind.UPSERT, otherKey, stock, text));
+      }
       scenario.runMillis(50);
     }
     scenario.runMillis(1000);
@@ -100,6 +118,14 @@ class LostNodeOnFullDisksScenarioTest {
     scenario.runMillis(5000);
     scenario.declareLost(followers.getFirst());
     scenario.runMillis(3000);
+    if (restartsSurvivors) {
+      for (SimulatedNode node :
+          cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList()) {
+        node.kill();
+        node.start();
+      }
+      scenario.runMillis(3000);
+    }
     cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.runMillis(40_000);
 
@@ -112,5 +138,6 @@ class LostNodeOnFullDisksScenarioTest {
         .as("serving leader after the outage")
         .isPresent();
     scenario.measureWrite();
+    scenario.workload.verify();
   }
 }
