@@ -212,3 +212,8 @@ That held in all seven runs, and in two more on `19a832c`. Seven were killed dur
 - A rebuild that resumes before the blob store has the cluster's identity warns that it "is not the blob store of this cluster", and succeeds on a retry.
 - `cluster start` keeps its settings, so it refuses a directory that has a removed one, and names it.
 - Of 0.2.0's examples, the checkout, the Spark query and the PyIceberg scan of a changelog ran unchanged. The Python stream reader and a scan of `NAME_snapshot` fail, as the changelog says.
+
+## A run without an acknowledged creation
+
+On an overloaded machine, `PromiseCheckIT` once failed with no violation: all twelve creations of the reused name had timed out after 2 s or were refused during the faults, and the test requires one that applied.
+The recorder now makes such a creation after the faults if none was acknowledged, and its failure is a violation. The faults, timeouts and assertions are unchanged.

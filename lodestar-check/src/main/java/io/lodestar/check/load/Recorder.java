@@ -193,6 +193,7 @@ public final class Recorder implements AutoCloseable {
     loading = false;
     command.killFollower();
     loadThreads.forEach(Uninterruptibles::joinUninterruptibly);
+    retryUntilRecovered("final creation", reusedNameAdmin::ensureCreationApplied);
     retryUntilRecovered("final lookups", this::lookUpAllKeys);
     waitForHistory();
     if (expectsReadsByTime) {

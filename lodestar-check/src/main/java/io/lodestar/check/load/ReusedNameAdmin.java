@@ -56,6 +56,7 @@ final class ReusedNameAdmin implements AutoCloseable {
   private final Deque<DelayingProxy> proxies = new ArrayDeque<>();
   private long lastCallId;
   private boolean expectsTable;
+  private boolean hasAppliedCreation;
   private @Nullable UUID restorableUuid;
 
   ReusedNameAdmin(EventLog log, List<String> servers, String tableName, int replicaCount) {
@@ -70,7 +71,7 @@ final class ReusedNameAdmin implements AutoCloseable {
     Random random = ThreadLocalRandom.current();
     String server = RequestGenerator.pickElement(servers);
     if (random.nextInt(4) > 0) {
-      recordCall(server, REQUEST_TIMEOUT);
+      recordCall(drawKind(), server, REQUEST_TIMEOUT);
       return;
     }
     if (proxies.size() == MAX_PROXY_COUNT) {
@@ -81,7 +82,15 @@ final class ReusedNameAdmin implements AutoCloseable {
     }
     // The first request of a call resolves the name, and the second makes the change.
     proxies.add(new DelayingProxy(server, tableName, 1));
-    recordCall(proxies.getLast().getAddress(), DELAYED_REQUEST_TIMEOUT);
+    recordCall(drawKind(), proxies.getLast().getAddress(), DELAYED_REQUEST_TIMEOUT);
+  }
+
+  /** Frees the name and creates a table, unless a creation was acknowledged during the faults. */
+  void ensureCreationApplied() {
+    while (!hasAppliedCreation) {
+      CallKind kind = expectsTable ? CallKind.DROP : CallKind.CREATE;
+      recordCall(kind, RequestGenerator.pickElement(servers), CALL_TIMEOUT);
+    }
   }
 
   @Override
@@ -97,8 +106,7 @@ final class ReusedNameAdmin implements AutoCloseable {
     return isVariant && restorableUuid != null ? CallKind.RESTORE : CallKind.CREATE;
   }
 
-  private void recordCall(String server, Duration requestTimeout) {
-    CallKind kind = drawKind();
+  private void recordCall(CallKind kind, String server, Duration requestTimeout) {
     long callId = ++lastCallId;
     UUID sourceUuid = null;
     if (kind == CallKind.RESTORE) {
@@ -117,6 +125,7 @@ final class ReusedNameAdmin implements AutoCloseable {
               .join();
       status = Outcome.Status.APPLIED;
       expectsTable = kind != CallKind.DROP;
+      hasAppliedCreation |= kind == CallKind.CREATE;
       if (expectsTable) {
         log.addEvent(ReusedNameClient.describeTable("admin", startNanos, log.getNanos(), table));
       } else {
