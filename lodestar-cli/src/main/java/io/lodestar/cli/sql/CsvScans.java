@@ -1,6 +1,7 @@
 package io.lodestar.cli.sql;
 
 import io.lodestar.cli.sql.SqlText.Token;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -20,28 +21,26 @@ final class CsvScans {
 
   private CsvScans() {}
 
-  /** Replaces each such scan, or view or macro with one, with a row of nulls of its columns. */
-  static SqlText replaceScans(EmbeddedDatabase database, SqlText statement) throws SQLException {
+  /** Replaces each such scan with a row of nulls that has the same columns. */
+  static SqlText replaceScans(Connection connection, SqlText statement) {
     Map<Integer, String> replacements = new HashMap<>();
     for (int index = 0; index < statement.tokens().size(); index++) {
-      if (statement.getToken(index).isAnyOf("(") || !isTableReference(statement, index)) {
-        continue;
-      }
-      int nameIndex = statement.findNameEnd(index);
-      String name = statement.getToken(nameIndex).getContent();
-      boolean isCall = statement.getToken(nameIndex + 1).isAnyOf("(");
-      int endIndex = 1 + (isCall ? statement.findClosingToken(nameIndex + 1) : nameIndex);
-      String query = "FROM " + statement.getText(index, endIndex);
-      Matcher file =
-          FILE_NAME.matcher(nameIndex == index ? name : statement.getText(index, endIndex));
+      Token token = statement.getToken(index);
+      Matcher file = FILE_NAME.matcher(token.getContent());
       boolean isFile = file.matches();
-      boolean isScan = isFile || (isCall && FUNCTION_NAME.matcher(name).matches());
-      if (!isScan && (mayNameCte(statement, name) || !hasIndirectScan(database, query, isCall))) {
+      boolean isCall =
+          FUNCTION_NAME.matcher(token.text()).matches()
+              && statement.getToken(index + 1).isAnyOf("(");
+      if (!(isFile || isCall) || !isTableReference(statement, index)) {
         continue;
       }
-      try (PreparedStatement scan = database.getConnection().prepareStatement(query)) {
-        String defaultAlias = isFile ? file.group(1) : name;
-        String alias = needsAlias(statement, endIndex, defaultAlias) ? quoteName(defaultAlias) : "";
+      int endIndex = 1 + (isCall ? statement.findClosingToken(index + 1) : index);
+      try (PreparedStatement scan =
+          connection.prepareStatement("FROM " + statement.getText(index, endIndex))) {
+        String alias =
+            isFile && needsAlias(statement, endIndex, file.group(1))
+                ? quoteName(file.group(1))
+                : "";
         replacements.put(index, formatNullRow(scan.getMetaData()) + alias);
         while (index + 1 < endIndex) {
           replacements.put(++index, "");
@@ -51,34 +50,6 @@ final class CsvScans {
       }
     }
     return statement.withTokens(0, replacements);
-  }
-
-  private static boolean mayNameCte(SqlText statement, String name) {
-    return IntStream.range(0, statement.tokens().size())
-        .filter(index -> statement.getToken(index).getContent().equalsIgnoreCase(name))
-        .map(
-            index ->
-                statement.getToken(index + 1).isAnyOf("(")
-                    ? statement.findClosingToken(index + 1)
-                    : index)
-        .anyMatch(
-            index ->
-                statement.getToken(index + 1).isAnyOf("AS")
-                    && statement.getToken(index + 2).isAnyOf("(", "MATERIALIZED", "NOT"));
-  }
-
-  /** A view's literals were analyzed at its creation. Replacing a macro would hide its tuples. */
-  private static boolean hasIndirectScan(EmbeddedDatabase database, String query, boolean isCall)
-      throws SQLException {
-    return KeyFilters.serializePlan(database, query, /* isOptimized= */ false)
-            .path("error_type")
-            .asText()
-            .equals("not implemented")
-        && (!isCall
-            || SqlDefinitions.findSources(
-                    database.getConnection(), SqlText.splitScript(query).getFirst())
-                .stream()
-                .noneMatch(NestedComparisons::mayHaveNestedConstant));
   }
 
   /** Binding any other literal as a file could fail, which aborts the script's transaction. */

@@ -4,8 +4,6 @@ import io.lodestar.cli.sql.SqlText.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
@@ -14,44 +12,11 @@ import java.util.stream.Collectors;
 final class DatabaseExports {
   private DatabaseExports() {}
 
-  /**
-   * Returns the statements that IMPORT DATABASE runs if it reads JSON, so that {@link JsonInputs}
-   * sees them. Otherwise returns {@code statement}.
-   */
-  static List<SqlText> expandImport(SqlText statement) throws IOException {
-    Path root = findDirectory(statement);
-    Path load = root.resolve("load.sql");
-    List<SqlText> copies =
-        Files.isRegularFile(load) ? SqlText.splitScript(Files.readString(load)) : List.of();
-    if (copies.stream().noneMatch(copy -> hasFormat(copy, JsonInputs.JSON_FORMAT))) {
-      return List.of(statement);
-    }
-    List<SqlText> statements =
-        new ArrayList<>(SqlText.splitScript(Files.readString(root.resolve("schema.sql"))));
-    for (SqlText copy : copies) {
-      // The directory may have moved since the export.
-      int pathIndex = copy.findOuterToken("FROM") + 1;
-      Path file = root.resolve(Path.of(copy.getToken(pathIndex).getContent()).getFileName());
-      statements.add(
-          copy.withTokens(
-              0, Map.of(pathIndex, SqlText.quoteString(EmbeddedDatabase.escapePath(file)))));
-    }
-    return statements;
-  }
-
-  private static Path findDirectory(SqlText statement) {
-    String directory =
-        statement.tokens().stream().filter(Token::isString).findFirst().orElseThrow().getContent();
-    String home = System.getenv().getOrDefault("HOME", "~");
-    return Path.of(directory.replaceFirst("^~", Matcher.quoteReplacement(home)));
-  }
-
-  private static boolean hasFormat(SqlText copy, String pattern) {
-    return copy.getToken(copy.findOuterToken("(") + 2).getContent().matches("(?i)" + pattern);
-  }
-
   static void correctScripts(SqlText export) throws IOException {
-    Path root = findDirectory(export);
+    String directory =
+        export.tokens().stream().filter(Token::isString).findFirst().orElseThrow().getContent();
+    String home = System.getenv().getOrDefault("HOME", "~");
+    Path root = Path.of(directory.replaceFirst("^~", Matcher.quoteReplacement(home)));
     removeClusterRelations(root.resolve("schema.sql"));
     Path load = root.resolve("load.sql");
     Files.writeString(
@@ -65,7 +30,7 @@ final class DatabaseExports {
   private static String disableQuotedNulls(SqlText copy) {
     int formatIndex = copy.findOuterToken("(") + 2;
     Token format = copy.getToken(formatIndex);
-    return hasFormat(copy, "csv")
+    return format.getContent().equalsIgnoreCase("csv")
         ? copy.replaceTokens(0, Map.of(formatIndex, format.text() + ", allow_quoted_nulls false"))
         : copy.text();
   }

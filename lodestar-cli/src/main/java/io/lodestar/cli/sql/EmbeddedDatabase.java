@@ -50,19 +50,15 @@ public final class EmbeddedDatabase implements AutoCloseable {
     }
   }
 
-  /** Adds to the comma-separated list of disabled optimizers, and returns the previous list. */
-  String disableOptimizers(String names) throws SQLException {
+  /** Sets a comma-separated list, and returns the previous one. */
+  String setDisabledOptimizers(String names) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       ResultSet setting = statement.executeQuery("SELECT current_setting('disabled_optimizers')");
       setting.next();
       String previousNames = setting.getString(1);
-      setDisabledOptimizers(previousNames.isEmpty() ? names : previousNames + "," + names);
+      statement.execute("SET disabled_optimizers = '" + names + "'");
       return previousNames;
     }
-  }
-
-  void setDisabledOptimizers(String names) throws SQLException {
-    execute("SET disabled_optimizers = '" + names + "'");
   }
 
   /** Returns a private copy of {@code pipe} with the same name, which exists until the close. */

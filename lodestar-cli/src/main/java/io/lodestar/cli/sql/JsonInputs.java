@@ -1,18 +1,22 @@
 package io.lodestar.cli.sql;
 
 import io.lodestar.cli.sql.SqlText.Token;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Unescapes the bytes that {@link TextExports} writes to JSON. DuckDB's JSON reader, unlike its CSV
  * reader and its cast, copies a string into a BLOB as it is.
  */
 final class JsonInputs {
-  static final String JSON_FORMAT = "json|jsonl|ndjson";
+  private static final String JSON_FORMAT = "json|jsonl|ndjson";
   private static final String STAGING_TABLE = "temp.main._lodestar_json_rows";
 
   private final EmbeddedDatabase database;
@@ -22,6 +26,14 @@ final class JsonInputs {
     this.database = database;
   }
 
+  /** Reads the file of a COPY into a staging table, which {@link #finishStatement} drops. */
+  SqlText prepareStatement(SqlText statement) throws SQLException {
+    int fromIndex = statement.findOuterToken("FROM");
+    return statement.getToken(0).isAnyOf("COPY") && fromIndex > 1
+        ? stageCopy(statement, fromIndex)
+        : rewriteScans(statement);
+  }
+
   void finishStatement() throws SQLException {
     if (hasStagingTable) {
       hasStagingTable = false;
@@ -29,37 +41,91 @@ final class JsonInputs {
     }
   }
 
-  /** Reads the file into a staging table, which {@link #finishStatement} drops. */
-  SqlText stageCopy(CopyInput input) throws SQLException {
-    SqlText copy = input.statement();
-    var stagedColumns = new StringJoiner(", ");
+  private SqlText stageCopy(SqlText copy, int fromIndex) throws SQLException {
+    int tableEndIndex = copy.findOuterToken("(", "FROM");
+    String table = copy.getText(1, tableEndIndex);
+    String list = tableEndIndex < fromIndex ? copy.getText(tableEndIndex + 1, fromIndex - 1) : "*";
+    if (!readsJson(copy, fromIndex + 1)) {
+      return copy;
+    }
+    var names = new StringJoiner(", ");
     var values = new StringJoiner(", ");
     boolean hasBytes = false;
-    for (Map.Entry<String, String> column : input.typesByColumn().entrySet()) {
-      String name = column.getKey();
-      String textType = replaceBytesType(column.getValue());
-      hasBytes |= textType != null;
-      stagedColumns.add(textType == null ? name : "NULL::%s AS %s".formatted(textType, name));
-      values.add(textType == null ? name : formatUnescaping(name, column.getValue()));
+    try (PreparedStatement prepared =
+        database.getConnection().prepareStatement("SELECT %s FROM %s".formatted(list, table))) {
+      ResultSetMetaData columns = prepared.getMetaData();
+      for (int number = 1; number <= columns.getColumnCount(); number++) {
+        String name = CsvScans.quoteName(columns.getColumnLabel(number));
+        // COPY skips generated columns.
+        if (canPrepare("INSERT INTO %s (%s) VALUES (NULL)".formatted(table, name))) {
+          boolean isBytes = columns.getColumnTypeName(number).equals("BLOB");
+          hasBytes |= isBytes;
+          names.add(name);
+          values.add(isBytes ? formatUnescaping(name) : name);
+        }
+      }
+    } catch (SQLException _) {
+      // The statement fails when it runs.
+      return copy;
     }
     if (!hasBytes) {
       return copy;
     }
     database.execute(
-        "CREATE TEMP TABLE %s AS SELECT %s FROM %s LIMIT 0"
-            .formatted(STAGING_TABLE, stagedColumns, input.table()));
+        "CREATE TEMP TABLE %s AS SELECT %s FROM %s LIMIT 0".formatted(STAGING_TABLE, names, table));
     hasStagingTable = true;
-    database.execute(
-        "COPY " + STAGING_TABLE + " " + copy.getText(input.fromIndex(), copy.tokens().size()));
-    String names = String.join(", ", input.typesByColumn().keySet());
+    database.execute("COPY " + STAGING_TABLE + " " + copy.getText(fromIndex, copy.tokens().size()));
     return SqlText.splitScript(
-            "INSERT INTO %s (%s) SELECT %s FROM %s"
-                .formatted(input.table(), names, values, STAGING_TABLE))
+            "INSERT INTO %s (%s) SELECT %s FROM %s".formatted(table, names, values, STAGING_TABLE))
         .getFirst();
   }
 
+  /** A probe with an option of JSON would abort the transaction if the format is another. */
+  private boolean readsJson(SqlText copy, int pathIndex) throws SQLException {
+    for (int index = pathIndex + 1; index < copy.tokens().size(); index++) {
+      if (copy.getToken(index).getContent().equalsIgnoreCase("FORMAT")
+          && copy.getToken(index - 1).isAnyOf("(", ",")) {
+        return evaluateOption(copy, index).matches("(?i)" + JSON_FORMAT);
+      }
+    }
+    String path = copy.getToken(pathIndex).getContent();
+    if (copy.getToken(pathIndex).isAnyOf("(")) {
+      path = evaluateExpression(copy.getText(pathIndex, copy.findClosingToken(pathIndex) + 1));
+    } else if (copy.getToken(pathIndex + 1).isAnyOf(".")) {
+      path = copy.getText(pathIndex, pathIndex + 3);
+    }
+    return path.matches("(?is).*\\.(" + JSON_FORMAT + ")(\\.gz|\\.zst)?");
+  }
+
+  /** The value is an expression or a bare word, which may have parentheses. */
+  private String evaluateOption(SqlText copy, int nameIndex) throws SQLException {
+    int endIndex = copy.findElementEnd(nameIndex);
+    List<Token> valueTokens =
+        copy.tokens().subList(nameIndex + 1, endIndex).stream()
+            .filter(token -> !token.isAnyOf("(", ")"))
+            .toList();
+    boolean hasEmptyArgumentList =
+        IntStream.range(nameIndex + 1, endIndex)
+            .anyMatch(
+                index ->
+                    copy.getToken(index).isAnyOf("(") && copy.getToken(index + 1).isAnyOf(")"));
+    if (valueTokens.size() == 1 && !hasEmptyArgumentList) {
+      return valueTokens.getFirst().getContent();
+    }
+    String expression = copy.getText(nameIndex + 1, endIndex);
+    return canPrepare("SELECT " + expression) ? evaluateExpression(expression) : "";
+  }
+
+  private String evaluateExpression(String expression) throws SQLException {
+    try (PreparedStatement query =
+        database.getConnection().prepareStatement("SELECT " + expression)) {
+      ResultSet result = query.executeQuery();
+      return result.next() ? String.valueOf(result.getString(1)) : "";
+    }
+  }
+
   /** Wraps each scan that declares a BLOB column, as in {@code columns = {code: 'BLOB'}}. */
-  static SqlText rewriteScans(SqlText statement) {
+  private static SqlText rewriteScans(SqlText statement) {
     Map<Integer, String> replacements = new HashMap<>();
     for (int index = 0; index < statement.tokens().size(); index++) {
       Token function = statement.getToken(index);
@@ -69,23 +135,16 @@ final class JsonInputs {
         continue;
       }
       int closingIndex = statement.findClosingToken(index + 1);
-      if (statement.getToken(closingIndex + 1).isAnyOf("WITH")) {
-        continue;
-      }
       var values = new StringJoiner(", ");
       for (int typeIndex = index + 2; typeIndex < closingIndex; typeIndex++) {
-        String type = statement.getToken(typeIndex).getContent();
-        String textType = replaceBytesType(type);
-        if (textType != null
+        if (statement.getToken(typeIndex).getContent().matches("(?i)BLOB|BYTEA|(VAR)?BINARY")
             && statement.getToken(typeIndex - 1).isAnyOf(":")
-            && !statement.getToken(typeIndex - 2).isAnyOf(":")
             && statement.getToken(typeIndex + 1).isAnyOf(",", "}")) {
           String name = CsvScans.quoteName(statement.getToken(typeIndex - 2).getContent());
-          values.add(formatUnescaping(name, type) + " AS " + name);
-          replacements.put(typeIndex, SqlText.quoteString(textType));
+          values.add(formatUnescaping(name) + " AS " + name);
         }
       }
-      if (values.length() > 0) {
+      if (values.length() > 0 && !statement.getToken(closingIndex + 1).isAnyOf("WITH")) {
         replacements.put(
             index, "(SELECT * REPLACE (%s) FROM %s".formatted(values, function.text()));
         replacements.put(closingIndex, "))");
@@ -94,26 +153,16 @@ final class JsonInputs {
     return statement.withTokens(0, replacements);
   }
 
-  /** Returns {@code type} with VARCHAR for each BLOB in it, or null if it has none. */
-  private static @Nullable String replaceBytesType(String type) {
-    for (SqlText text : SqlText.splitScript(type)) {
-      Map<Integer, String> replacements = new HashMap<>();
-      for (int index = 0; index < text.tokens().size(); index++) {
-        // The name of a field is followed by a word.
-        if (text.getToken(index).isAnyOf("BLOB", "BYTEA", "BINARY", "VARBINARY")
-            && text.getToken(index + 1).isAnyOf("", ",", ")", "[")) {
-          replacements.put(index, LiteralCasts.TEXT_TYPE);
-        }
-      }
-      if (!replacements.isEmpty()) {
-        return text.replaceTokens(0, replacements);
-      }
-    }
-    return null;
+  /** Text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. */
+  private static String formatUnescaping(String column) {
+    return "coalesce(TRY_CAST(decode(%1$s) AS BLOB), %1$s)".formatted(column);
   }
 
-  /** A value with text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. */
-  private static String formatUnescaping(String column, String type) {
-    return "coalesce(TRY(CAST(%1$s AS %2$s)), CAST(to_json(%1$s) AS %2$s))".formatted(column, type);
+  private boolean canPrepare(String sql) {
+    try (PreparedStatement _ = database.getConnection().prepareStatement(sql)) {
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
   }
 }

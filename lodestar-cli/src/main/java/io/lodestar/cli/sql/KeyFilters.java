@@ -59,7 +59,7 @@ final class KeyFilters {
 
   /** The result has no plan if DuckDB cannot serialize it, or if it is too deeply nested. */
   static JsonNode fetchPlan(EmbeddedDatabase database, String select) throws SQLException {
-    String previousOptimizers = database.disableOptimizers(DISABLED_OPTIMIZERS);
+    String previousOptimizers = database.setDisabledOptimizers(DISABLED_OPTIMIZERS);
     JsonNode plan = serializePlan(database, select, /* isOptimized= */ true);
     database.setDisabledOptimizers(previousOptimizers);
     return plan;

@@ -1,19 +1,14 @@
 package io.lodestar.cli.sql;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.lodestar.cli.sql.SqlText.Token;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +17,6 @@ import java.util.Set;
 final class LiteralCasts {
   static final int NO_TOKEN = -1;
   static final String TEXT_TYPE = "VARCHAR";
-  private static final String[] CAST_TOKENS = {":", "CAST", "TRY_CAST"};
 
   /** Outside quotes, DuckDB replaces these with an ASCII space before it parses. */
   private static final CharMatcher UNICODE_SPACE =
@@ -35,26 +29,10 @@ final class LiteralCasts {
    * @param tokenIndex {@link #NO_TOKEN} if the literal comes from a macro, a variable or a column
    * @param type {@link #TEXT_TYPE} if there is no implicit cast
    * @param isCompared whether the plan has the literal as an operand of a comparison
-   * @param isElement whether it is in a tuple, list or struct, where DuckDB does not cast it
-   * @param operandIndex the first token of the column or subquery that has it, or {@link #NO_TOKEN}
    */
-  record LiteralUse(
-      int tokenIndex,
-      String content,
-      String type,
-      boolean isCompared,
-      boolean isElement,
-      int operandIndex) {
+  record LiteralUse(int tokenIndex, String content, String type, boolean isCompared) {
     LiteralUse(int tokenIndex, String content, String type) {
-      this(tokenIndex, content, type, /* isCompared= */ false, /* isElement= */ false, NO_TOKEN);
-    }
-  }
-
-  /** The implicit cast of a column or subquery. */
-  private record ColumnCast(String type, int operandIndex) {
-    LiteralUse createUse(String content) {
-      return new LiteralUse(
-          NO_TOKEN, content, type, /* isCompared= */ false, /* isElement= */ false, operandIndex);
+      this(tokenIndex, content, type, /* isCompared= */ false);
     }
   }
 
@@ -63,15 +41,10 @@ final class LiteralCasts {
   private final Map<Long, Integer> tokenIndexesByByteOffset = new HashMap<>();
   private final List<LiteralUse> uses = new ArrayList<>();
   private final SetMultimap<String, String> contentsByColumn = HashMultimap.create();
-  private final SetMultimap<String, ColumnCast> castsByColumn = HashMultimap.create();
+  private final SetMultimap<String, String> typesByColumn = HashMultimap.create();
 
-  private final IdentityHashMap<JsonNode, String> typesByElement = new IdentityHashMap<>();
-
-  /**
-   * The constants of columns whose cast may be explicit. Its location is in a definition, or it has
-   * none and comes from either {@code date(x)} or a join.
-   */
-  private final SetMultimap<JsonNode, String> contentsByUnknownCast = HashMultimap.create();
+  /** The constants of columns with a cast that comes from either {@code date(x)} or a join. */
+  private final SetMultimap<String, String> contentsByDateColumn = HashMultimap.create();
 
   private LiteralCasts(SqlText statement) {
     this.statement = statement;
@@ -91,77 +64,42 @@ final class LiteralCasts {
     }
   }
 
-  static List<LiteralUse> findUses(Connection connection, StatementPlan plan) throws SQLException {
-    var casts = new LiteralCasts(plan.probe());
-    casts.collectUses(plan.plans(), "", /* isCompared= */ false);
-    casts.castsByColumn.forEach(
-        (column, cast) ->
+  static List<LiteralUse> findUses(Connection connection, SqlText statement, JsonNode plans)
+      throws SQLException {
+    var casts = new LiteralCasts(statement);
+    casts.collectUses(plans, "", /* isCompared= */ false);
+    casts.typesByColumn.forEach(
+        (column, type) ->
             casts
                 .contentsByColumn
                 .get(column)
-                .forEach(content -> casts.uses.add(cast.createUse(content))));
-    ConstantLineage.visitComparedCasts(plan.plans(), casts::collectColumnUses);
-    if (!casts.contentsByUnknownCast.isEmpty()) {
-      List<SqlText> sources = SqlDefinitions.findSources(connection, plan.probe());
-      Set<String> parameters = SqlDefinitions.findMacroParameters(connection);
-      casts
-          .contentsByUnknownCast
-          .asMap()
-          .forEach(
-              (cast, contents) -> {
-                String column = cast.at("/child/alias").asText();
-                if (hasLocation(cast)
-                    ? sources.stream()
-                        .noneMatch(source -> mayCastColumn(source, column, parameters))
-                    : sources.stream().anyMatch(source -> mayBeJoinColumn(source, column))) {
-                  casts.addColumnUses(cast, NO_TOKEN, contents);
-                }
-              });
+                .forEach(content -> casts.uses.add(new LiteralUse(NO_TOKEN, content, type))));
+    ConstantLineage.visitComparedCasts(plans, casts::collectColumnUses);
+    if (!casts.contentsByDateColumn.isEmpty()) {
+      List<SqlText> sources = SqlDefinitions.findSources(connection, statement);
+      casts.contentsByDateColumn.forEach(
+          (column, content) -> {
+            if (sources.stream().anyMatch(source -> mayBeJoinColumn(source, column))) {
+              casts.uses.add(new LiteralUse(NO_TOKEN, content, "DATE"));
+            }
+          });
     }
     return casts.uses;
   }
 
   /** The cast of a join with USING has no location, and that of a subquery has its parenthesis. */
   private void collectColumnUses(JsonNode cast, Set<String> contents) {
-    int index = findTokenIndex(cast);
     boolean isSubquery =
         cast.at("/child/alias").asText().equals("SUBQUERY")
-            && statement.getToken(index).isAnyOf("(");
-    if (hasLocation(cast) && (isSubquery || isImplicitCast(cast))) {
-      addColumnUses(cast, index, contents);
-    } else if (!hasLocation(cast) && !cast.at("/return_type/id").asText().equals("DATE")) {
-      addColumnUses(cast, NO_TOKEN, contents);
-    } else if (!statement.getToken(index).isAnyOf(CAST_TOKENS)) {
-      contentsByUnknownCast.putAll(cast, contents);
+            && statement.getToken(findTokenIndex(cast)).isAnyOf("(");
+    boolean hasLocation = cast.path("query_location").canConvertToLong();
+    if (!hasLocation && cast.at("/return_type/id").asText().equals("DATE")) {
+      // The parser turns date(x) into a cast without a location too.
+      contentsByDateColumn.putAll(cast.at("/child/alias").asText(), contents);
+    } else if (!hasLocation || isSubquery || isImplicitCast(cast)) {
+      String type = formatType(cast.path("return_type"));
+      contents.forEach(content -> uses.add(new LiteralUse(NO_TOKEN, content, type)));
     }
-  }
-
-  private void addColumnUses(JsonNode cast, int operandIndex, Collection<String> contents) {
-    var columnCast = new ColumnCast(formatType(cast.path("return_type")), operandIndex);
-    contents.forEach(content -> uses.add(columnCast.createUse(content)));
-  }
-
-  private static boolean hasLocation(JsonNode expression) {
-    return expression.path("query_location").canConvertToLong();
-  }
-
-  /** Returns whether the text casts {@code column}, a macro's parameter or a parenthesis. */
-  private static boolean mayCastColumn(SqlText source, String column, Set<String> parameters) {
-    for (int index = 0; index < source.tokens().size(); index++) {
-      Token token = source.getToken(index);
-      if ((token.isAnyOf(":") && source.getToken(index + 1).isAnyOf(":"))
-          || (token.isAnyOf("AS")
-              && source.getToken(token.parentIndex() - 1).isAnyOf(CAST_TOKENS))) {
-        Token operand = source.getToken(index - 1);
-        if (operand.isAnyOf(")", "]", "END")
-            || (!operand.isString()
-                && (operand.getContent().equalsIgnoreCase(column)
-                    || parameters.contains(operand.getContent())))) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private static boolean mayBeJoinColumn(SqlText statement, String column) {
@@ -173,29 +111,46 @@ final class LiteralCasts {
                         && statement.getToken(token.parentIndex() - 1).isAnyOf("USING")));
   }
 
-  /** A column reference has lost its own location, so the token at that of the cast decides. */
-  private boolean isImplicitNestedCast(JsonNode cast) {
-    int index = findTokenIndex(cast);
-    return cast.path("query_location").equals(cast.at("/child/query_location"))
-        || (cast.at("/child/type").asText().equals("BOUND_REF")
-            && index != NO_TOKEN
-            && !statement.getToken(index).isAnyOf(CAST_TOKENS));
+  /** The plan compares a tuple's literal as text, but the optimizer may cast and round it. */
+  private void collectTupleUses(JsonNode first, JsonNode second) {
+    JsonNode left = removeTupleCast(first);
+    JsonNode right = removeTupleCast(second);
+    if (!isTuple(left) || !isTuple(right)) {
+      return;
+    }
+    for (int index = 0; index < left.path("children").size(); index++) {
+      JsonNode leftElement = left.path("children").path(index);
+      JsonNode rightElement = right.path("children").path(index);
+      collectFloatingPointUse(leftElement, rightElement);
+      collectFloatingPointUse(rightElement, leftElement);
+      collectTupleUses(leftElement, rightElement);
+    }
+  }
+
+  private void collectFloatingPointUse(JsonNode operand, JsonNode otherOperand) {
+    String type = formatType(otherOperand.path("return_type"));
+    if (isTextConstant(operand) && type.matches("FLOAT|DOUBLE")) {
+      addConstantUse(operand, type, /* isCompared= */ true);
+    }
+  }
+
+  private static JsonNode removeTupleCast(JsonNode node) {
+    return isTuple(node.path("child"))
+            && node.path("query_location").equals(node.at("/child/query_location"))
+        ? node.path("child")
+        : node;
+  }
+
+  private static boolean isTuple(JsonNode node) {
+    return node.path("name").asText().equals("row");
   }
 
   private void addConstantUse(JsonNode constant, String type, boolean isCompared) {
     String content = constant.at("/value/value").asText();
     int index = findTokenIndex(constant);
-    Token token = statement.getToken(index);
+    SqlText.Token token = statement.getToken(index);
     boolean isInStatement = token.isString() && token.getContent().equals(content);
-    String elementType = typesByElement.get(constant);
-    uses.add(
-        new LiteralUse(
-            isInStatement ? index : NO_TOKEN,
-            content,
-            requireNonNullElse(elementType, type),
-            isCompared || elementType != null,
-            elementType != null,
-            NO_TOKEN));
+    uses.add(new LiteralUse(isInStatement ? index : NO_TOKEN, content, type, isCompared));
     contentsByColumn.put(constant.path("alias").asText(), content);
   }
 
@@ -213,16 +168,17 @@ final class LiteralCasts {
     if (isTextConstant(operand)) {
       addConstantUse(operand, type, isCompared);
     } else if (isTextColumn(operand) && !column.isEmpty()) {
-      castsByColumn.put(column, new ColumnCast(type, findTokenIndex(node)));
+      typesByColumn.put(column, type);
     } else if (node.isArray()) {
       node.forEach(element -> collectUses(element, fieldName, isCompared));
     } else {
-      List<JsonNode> operands = NestedComparisons.findOperands(node);
-      NestedComparisons.visitTextElements(
-          operands,
-          this::isImplicitNestedCast,
-          (constant, elementType) -> typesByElement.put(constant, formatType(elementType)));
-      boolean isComparison = !operands.isEmpty();
+      // A join's condition has its operator in the field "comparison".
+      boolean isComparison =
+          node.path("type").asText().startsWith("COMPARE_") || node.has("comparison");
+      if (isComparison) {
+        collectTupleUses(node.path("left"), node.path("right"));
+        node.path("children").forEach(element -> collectTupleUses(node.at("/children/0"), element));
+      }
       node.properties()
           .forEach(field -> collectUses(field.getValue(), field.getKey(), isComparison));
     }
@@ -239,7 +195,10 @@ final class LiteralCasts {
       return location.canConvertToLong() && location.equals(operand.path("query_location"));
     }
     // A column reference has lost its own location.
-    int index = statement.findNameEnd(findTokenIndex(node));
+    int index = findTokenIndex(node);
+    while (statement.getToken(index + 1).isAnyOf(".")) {
+      index += 2;
+    }
     return isTextColumn(operand)
         && statement.getToken(index).getContent().equalsIgnoreCase(operand.path("alias").asText());
   }
@@ -264,6 +223,6 @@ final class LiteralCasts {
     return name.equals("DECIMAL")
         ? "DECIMAL(%s,%s)"
             .formatted(type.at("/type_info/width").asInt(), type.at("/type_info/scale").asInt())
-        : name.replace("TIMESTAMP_SEC", "TIMESTAMP_S");
+        : name;
   }
 }

@@ -78,7 +78,7 @@ final class ParquetInputCheck {
     database.execute(
         "SET enable_external_file_cache = false; CALL enable_logging('FileSystem', storage = 'memory')");
     // This optimizer answers min and max without a read.
-    previousOptimizers = database.disableOptimizers("statistics_propagation");
+    previousOptimizers = database.setDisabledOptimizers("statistics_propagation");
     loggedStatement = statement;
     if (targetIndex > 0) {
       return stageExport(statement, targetIndex);

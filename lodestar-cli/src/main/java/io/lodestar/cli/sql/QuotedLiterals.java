@@ -1,13 +1,9 @@
 package io.lodestar.cli.sql;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.cli.sql.LiteralCasts.LiteralUse;
 import io.lodestar.cli.sql.SqlText.Token;
 import java.math.BigDecimal;
@@ -47,7 +43,9 @@ final class QuotedLiterals {
       Pattern.compile("U?(?:INTEGER|[A-Z]+INT)|DECIMAL\\(\\d+, ?(\\d+)\\)");
   private static final Pattern OPERATOR_OR_NUMBER =
       Pattern.compile("(?i)\\p{Punct}|\\d+|AND|BETWEEN|DISTINCT|FROM|IN|IS|NOT|WHEN");
-  static final String[] FOLLOWING_OPERATORS = {"=", "<", ">", "!", "BETWEEN", "IN", "IS", "NOT"};
+  private static final String[] FOLLOWING_OPERATORS = {
+    "=", "<", ">", "!", "BETWEEN", "IN", "IS", "NOT"
+  };
 
   private QuotedLiterals() {}
 
@@ -58,24 +56,23 @@ final class QuotedLiterals {
    */
   static SqlText rewriteStatement(EmbeddedDatabase database, SqlText statement)
       throws SQLException {
-    StatementPlan plan = StatementPlan.fetchPlan(database, statement);
-    List<LiteralUse> uses = LiteralCasts.findUses(database.getConnection(), plan);
-    Map<Integer, String> guards = formatGuards(plan.probe(), uses);
-    if (!guards.isEmpty()) {
-      SqlText guarded = statement.withTokens(0, guards);
-      StatementPlan guardedPlan = StatementPlan.fetchPlan(database, guarded);
-      // Without a plan, or with a cast that has no guard, the constant is refused below.
-      if (!guardedPlan.plans().isEmpty()) {
-        statement = guarded;
-        plan = guardedPlan;
-        uses = LiteralCasts.findUses(database.getConnection(), plan);
+    // The definition of a view has no plan and no parameters, but its query has.
+    int queryIndex =
+        statement.getToken(0).isAnyOf("CREATE") ? statement.findOuterToken("AS") + 1 : 0;
+    SqlText query = statement.withTokens(queryIndex, Map.of());
+    SqlText probe = DynamicPivots.listValues(database.getConnection(), query);
+    JsonNode plans = fetchPlans(database, probe);
+    if (plans.isEmpty()) {
+      SqlText withoutScans = CsvScans.replaceScans(database.getConnection(), probe);
+      if (findCandidates(withoutScans).size() == findCandidates(probe).size()) {
+        plans = fetchPlans(database, withoutScans);
+        probe = plans.isEmpty() ? probe : withoutScans;
       }
     }
-    SqlText probe = plan.probe();
     List<Integer> probeIndexes = findCandidates(probe);
-    Map<Integer, String> exactTexts = formatUses(probe, uses);
+    Map<Integer, String> exactTexts =
+        formatUses(probe, LiteralCasts.findUses(database.getConnection(), probe, plans));
     // A plan has an expression of GROUP BY, or an aggregate, only once.
-    repeatElementTexts(probe, uses, exactTexts);
     for (List<Integer> group : groupRepetitions(probe, probeIndexes)) {
       group.stream()
           .filter(exactTexts::containsKey)
@@ -88,57 +85,21 @@ final class QuotedLiterals {
         probeIndexes.stream().filter(index -> !exactTexts.containsKey(index)).toList();
     exactTexts.putAll(formatUses(probe, probeUses(database.getConnection(), probe, unusedIndexes)));
     Map<Integer, String> replacements = new HashMap<>();
-    for (Map.Entry<Integer, String> entry : exactTexts.entrySet()) {
-      Token token = probe.getToken(entry.getKey());
-      if (!entry.getValue().equals(token.text())) {
-        replacements.put(token.sourceIndex(), entry.getValue());
+    List<Integer> queryIndexes = findCandidates(query);
+    for (int number = 0; number < queryIndexes.size(); number++) {
+      int index = queryIndex + queryIndexes.get(number);
+      String text = exactTexts.get(probeIndexes.get(number));
+      if (text != null && !text.equals(statement.getToken(index).text())) {
+        replacements.put(index, text);
       }
     }
     return statement.withTokens(0, replacements);
   }
 
-  /**
-   * Returns replacements by source index that make a column or subquery fail at run time on each
-   * constant that it must not pass to a comparison. A filter may exclude the rows that have one.
-   */
-  private static Map<Integer, String> formatGuards(SqlText statement, List<LiteralUse> uses) {
-    SetMultimap<Integer, String> casesByOperand = LinkedHashMultimap.create();
-    for (LiteralUse use : uses) {
-      String refusal = use.operandIndex() < 0 ? null : findRefusal(statement, List.of(use));
-      if (refusal != null) {
-        casesByOperand.put(
-            use.operandIndex(),
-            "WHEN %s THEN error(%s)"
-                .formatted(SqlText.quoteString(use.content()), SqlText.quoteString(refusal)));
-      }
-    }
-    Map<Integer, String> guards = new HashMap<>();
-    for (int index : casesByOperand.keySet()) {
-      Token first = statement.getToken(index);
-      Token last =
-          statement.getToken(
-              first.isAnyOf("(")
-                  ? statement.findClosingToken(index)
-                  : statement.findNameEnd(index));
-      // The lambda evaluates a subquery only once.
-      guards.put(first.sourceIndex(), " (list_transform([" + first.text());
-      guards.put(
-          last.sourceIndex(),
-          "%s], lambda _value: CASE _value %s ELSE _value END)[1]) "
-              .formatted(
-                  guards.getOrDefault(last.sourceIndex(), last.text()),
-                  String.join(" ", casesByOperand.get(index))));
-    }
-    return guards;
-  }
-
-  private static @Nullable String findRefusal(SqlText statement, List<LiteralUse> uses) {
-    try {
-      formatUses(statement, uses);
-      return null;
-    } catch (IllegalArgumentException e) {
-      return e.getMessage();
-    }
+  private static JsonNode fetchPlans(EmbeddedDatabase database, SqlText statement)
+      throws SQLException {
+    return KeyFilters.serializePlan(database, statement.text(), /* isOptimized= */ false)
+        .path("plans");
   }
 
   /** Returns the indexes of the literals that some type would round. */
@@ -169,15 +130,6 @@ final class QuotedLiterals {
       }
       String exactText =
           mayBeRounded(use.content()) ? formatExactly(use.content().strip(), use.type()) : null;
-      if (use.isElement() && exactText == null) {
-        checkArgument(
-            use.tokenIndex() != LiteralCasts.NO_TOKEN,
-            "the text '%s' in a tuple, list or struct is compared with a %s; cast it to that type",
-            use.content(),
-            use.type());
-        exactText =
-            "CAST(%s AS %s)".formatted(statement.getToken(use.tokenIndex()).text(), use.type());
-      }
       String text = requireNonNullElse(exactText, statement.getToken(use.tokenIndex()).text());
       checkArgument(
           use.tokenIndex() == LiteralCasts.NO_TOKEN
@@ -216,46 +168,6 @@ final class QuotedLiterals {
         number,
         type,
         printed);
-  }
-
-  /** Gives a literal that the plan lacks the text of the element that it repeats, if any. */
-  private static void repeatElementTexts(
-      SqlText statement, List<LiteralUse> uses, Map<Integer, String> texts) {
-    if (uses.stream().noneMatch(LiteralUse::isElement)) {
-      return;
-    }
-    ListMultimap<String, LiteralUse> usesByText =
-        Multimaps.index(uses, use -> statement.getToken(use.tokenIndex()).text());
-    for (int index = 0; index < statement.tokens().size(); index++) {
-      int repetitionIndex = index;
-      if (!texts.containsKey(index)) {
-        usesByText.get(statement.getToken(index).text()).stream()
-            .max(comparingLong(use -> scoreContext(statement, use.tokenIndex(), repetitionIndex)))
-            .filter(
-                use ->
-                    use.isElement()
-                        && scoreContext(statement, use.tokenIndex(), repetitionIndex) > 0)
-            .map(use -> texts.get(use.tokenIndex()))
-            .ifPresent(text -> texts.put(repetitionIndex, text));
-      }
-    }
-  }
-
-  /** Returns the product of the counts of equal tokens before and after the two indexes. */
-  private static long scoreContext(SqlText statement, int firstIndex, int secondIndex) {
-    long score = 1;
-    for (int step : List.of(-1, 1)) {
-      score *=
-          IntStream.iterate(step, distance -> distance + step)
-              .takeWhile(
-                  distance ->
-                      statement
-                          .getToken(firstIndex + distance)
-                          .isAnyOf(statement.getToken(secondIndex + distance).text()))
-              .limit(statement.tokens().size())
-              .count();
-    }
-    return score;
   }
 
   /** Groups the compared literals that have the same content and the same neighboring operand. */
@@ -376,7 +288,7 @@ final class QuotedLiterals {
           "'%s' cannot be compared exactly with a %s; write at most 6 fractional digits",
           content,
           type);
-      String literal = SqlText.quoteString(content);
+      String literal = "'" + content.replace("'", "''") + "'";
       if (type.matches("TIMESTAMP_(S|SEC|MS)") && content.contains(".")) {
         return literal + "::TIMESTAMP ";
       }

@@ -71,7 +71,7 @@ public final class SqlCommand implements Callable<Integer> {
   /** Runs the statements one at a time, because the analysis of each needs the earlier ones. */
   private void runScript(EmbeddedDatabase database, SqlCatalog catalog)
       throws IOException, SQLException {
-    List<SqlText> statements = new ArrayList<>(SqlText.splitScript(query));
+    List<SqlText> statements = SqlText.splitScript(query);
     if (statements.isEmpty() || hasSyntaxError(database)) {
       // Fails with DuckDB's message, before any statement has run.
       database.execute(query);
@@ -83,18 +83,11 @@ public final class SqlCommand implements Callable<Integer> {
     var jsonInputs = new JsonInputs(database);
     var preparedQueries = new PreparedQueries();
     // A macro or a variable can supply the literal of another statement.
-    List<SqlText> sources = statements.stream().flatMap(SqlText::streamWithQueryStrings).toList();
-    boolean checksNestedValues =
-        sources.stream().anyMatch(NestedComparisons::mayHaveNestedConstant);
     boolean checksLiterals =
-        checksNestedValues
-            || sources.stream()
-                .anyMatch(source -> !QuotedLiterals.findCandidates(source).isEmpty());
+        statements.stream()
+            .anyMatch(statement -> !QuotedLiterals.findCandidates(statement).isEmpty());
     boolean hasDefinedPipe = false;
     for (int index = 0; index < statements.size(); index++) {
-      if (statements.get(index).getToken(0).isAnyOf("IMPORT")) {
-        statements.addAll(index, DatabaseExports.expandImport(statements.remove(index)));
-      }
       SqlText statement = preparedQueries.expandStatement(statements.get(index));
       SqlText exactStatement = statement;
       if (checksLiterals && !hasDefinedPipe && !statement.getToken(0).isAnyOf("PREPARE")) {
@@ -106,19 +99,7 @@ public final class SqlCommand implements Callable<Integer> {
         exactStatement = copyPipes(database, statement);
       }
       hasDefinedPipe |= exactStatement.definesPipe();
-      String previousOptimizers = null;
-      if (checksNestedValues) {
-        StatementPlan plan =
-            hasDefinedPipe || exactStatement.mayReadPipe()
-                ? null
-                : StatementPlan.fetchPlan(database, exactStatement);
-        // PREPARE optimizes its query, but only EXECUTE has a plan.
-        if (statement.getToken(0).isAnyOf("PREPARE")
-            || NestedComparisons.mayRoundConstant(plan, sources)) {
-          previousOptimizers = database.disableOptimizers(NestedComparisons.ROUNDING_OPTIMIZER);
-        }
-      }
-      exactStatement = rewriteInputs(database, jsonInputs, exactStatement);
+      exactStatement = jsonInputs.prepareStatement(exactStatement);
       if (!hasDefinedPipe) {
         exactStatement = TextExports.rewriteStatement(database, exactStatement);
       }
@@ -134,26 +115,10 @@ public final class SqlCommand implements Callable<Integer> {
         runQuery(database, catalog, inputCheck, sql, index == 0 && !statement.mayReadPipe());
       }
       jsonInputs.finishStatement();
-      if (previousOptimizers != null) {
-        database.setDisabledOptimizers(previousOptimizers);
-      }
       if (statement.getToken(0).isAnyOf("EXPORT")) {
         DatabaseExports.correctScripts(statement);
       }
     }
-  }
-
-  private static SqlText rewriteInputs(
-      EmbeddedDatabase database, JsonInputs jsonInputs, SqlText statement)
-      throws IOException, SQLException {
-    CopyInput input = CopyInput.parseStatement(database, statement);
-    if (input == null) {
-      return JsonInputs.rewriteScans(statement);
-    }
-    if (input.format().matches(JsonInputs.JSON_FORMAT)) {
-      return jsonInputs.stageCopy(input);
-    }
-    return input.format().equals("csv") ? CsvInputs.rewriteCopy(database, input) : statement;
   }
 
   /** The analysis would consume a pipe, so the statement reads a copy of it. */

@@ -10,8 +10,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Finds the SQL text that DuckDB expands into the plan of a statement. */
 final class SqlDefinitions {
@@ -37,29 +35,19 @@ final class SqlDefinitions {
         definitionsByName.put(rows.getString(1).toLowerCase(Locale.ROOT), rows.getString(2));
       }
     }
-    List<SqlText> sources = new ArrayList<>(statement.streamWithQueryStrings().toList());
+    List<SqlText> sources = new ArrayList<>(List.of(statement));
     for (int index = 0; index < sources.size(); index++) {
-      for (Token token : sources.get(index).tokens()) {
-        definitionsByName.removeAll(token.getContent().toLowerCase(Locale.ROOT)).stream()
-            .flatMap(definition -> SqlText.splitScript(definition).stream())
-            .flatMap(SqlText::streamWithQueryStrings)
-            .forEach(sources::add);
+      SqlText source = sources.get(index);
+      for (Token token : source.tokens()) {
+        definitionsByName
+            .removeAll(token.getContent().toLowerCase(Locale.ROOT))
+            .forEach(definition -> sources.addAll(SqlText.splitScript(definition)));
+        if (token.isString()
+            && source.getToken(token.parentIndex() - 1).getContent().equalsIgnoreCase("query")) {
+          sources.addAll(SqlText.splitScript(token.getContent()));
+        }
       }
     }
     return sources;
-  }
-
-  /** Returns the parameter names of the script's scalar macros, as a case-insensitive set. */
-  static Set<String> findMacroParameters(Connection connection) throws SQLException {
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    try (PreparedStatement query =
-        connection.prepareStatement(
-            "SELECT unnest(parameters) FROM system.main.duckdb_functions() WHERE NOT internal AND function_type = 'macro'")) {
-      ResultSet rows = query.executeQuery();
-      while (rows.next()) {
-        names.add(rows.getString(1));
-      }
-    }
-    return names;
   }
 }

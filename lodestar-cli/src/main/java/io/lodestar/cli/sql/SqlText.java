@@ -4,7 +4,6 @@ import java.io.File;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -19,9 +18,8 @@ record SqlText(String text, List<Token> tokens) {
    *
    * @param start its position in the statement
    * @param parentIndex the index of the enclosing parenthesis or bracket, or -1
-   * @param sourceIndex its index before all calls of {@link #withTokens}, or -1 if one inserted it
    */
-  record Token(String text, int start, int parentIndex, int sourceIndex) {
+  record Token(String text, int start, int parentIndex) {
     boolean isAnyOf(String... words) {
       return Arrays.stream(words).anyMatch(text::equalsIgnoreCase);
     }
@@ -40,7 +38,7 @@ record SqlText(String text, List<Token> tokens) {
     }
   }
 
-  private static final Token NO_TOKEN = new Token("", 0, -1, -1);
+  private static final Token NO_TOKEN = new Token("", 0, -1);
   private static final Pattern QUOTED_TEXT =
       Pattern.compile("[eE]?(['\"]|\\$\\w*\\$)(.*)\\1", Pattern.DOTALL);
   private static final Pattern COMMENT_DELIMITER = Pattern.compile("/\\*|\\*/");
@@ -68,8 +66,7 @@ record SqlText(String text, List<Token> tokens) {
     int position = 0;
     while (matcher.find(position)) {
       position = matcher.end();
-      var token =
-          new Token(matcher.group(), matcher.start() - start, parents.getLast(), tokens.size());
+      var token = new Token(matcher.group(), matcher.start() - start, parents.getLast());
       if (token.isAnyOf("/*")) {
         position = findCommentEnd(script, position);
       } else if (token.isAnyOf(";")) {
@@ -120,43 +117,9 @@ record SqlText(String text, List<Token> tokens) {
 
   /** Like {@link #replaceTokens}, but returns a statement. */
   SqlText withTokens(int firstIndex, Map<Integer, String> replacements) {
-    if (firstIndex == 0 && replacements.isEmpty()) {
-      return this;
-    }
-    Map<Integer, Integer> sourceIndexesByStart = new HashMap<>();
-    int shift = firstIndex == 0 ? 0 : -getToken(firstIndex).start();
-    for (int index = firstIndex; index < tokens.size(); index++) {
-      Token token = tokens.get(index);
-      String replacement = replacements.getOrDefault(index, token.text());
-      if (replacement.startsWith(token.text())) {
-        sourceIndexesByStart.put(token.start() + shift, token.sourceIndex());
-      }
-      shift += replacement.length() - token.text().length();
-    }
-    SqlText result = splitScript(replaceTokens(firstIndex, replacements)).getFirst();
-    return new SqlText(
-        result.text,
-        result.tokens.stream()
-            .map(
-                token ->
-                    new Token(
-                        token.text(),
-                        token.start(),
-                        token.parentIndex(),
-                        sourceIndexesByStart.getOrDefault(token.start(), -1)))
-            .toList());
-  }
-
-  /** Returns this statement and, transitively, those in the strings that it passes to query. */
-  Stream<SqlText> streamWithQueryStrings() {
-    return Stream.concat(
-        Stream.of(this),
-        tokens.stream()
-            .filter(Token::isString)
-            .filter(
-                token -> getToken(token.parentIndex() - 1).getContent().equalsIgnoreCase("query"))
-            .flatMap(token -> splitScript(token.getContent()).stream())
-            .flatMap(SqlText::streamWithQueryStrings));
+    return firstIndex == 0 && replacements.isEmpty()
+        ? this
+        : splitScript(replaceTokens(firstIndex, replacements)).getFirst();
   }
 
   /** Returns the text of the tokens from {@code startIndex} to before {@code endIndex}. */
@@ -170,15 +133,6 @@ record SqlText(String text, List<Token> tokens) {
   /** Returns the index of the token that closes {@code openingIndex}, or the token count. */
   int findClosingToken(int openingIndex) {
     return findSibling(openingIndex + 1, ")", "]");
-  }
-
-  /** Returns the index of the last part of the qualified name that starts at {@code index}. */
-  int findNameEnd(int index) {
-    int endIndex = index;
-    while (getToken(endIndex + 1).isAnyOf(".")) {
-      endIndex += 2;
-    }
-    return endIndex;
   }
 
   /** Returns the index of the token after the list element that contains {@code index}. */
@@ -258,10 +212,6 @@ record SqlText(String text, List<Token> tokens) {
       }
     }
     return script.length();
-  }
-
-  static String quoteString(String content) {
-    return "'" + content.replace("'", "''") + "'";
   }
 
   static boolean isPipe(String path) {

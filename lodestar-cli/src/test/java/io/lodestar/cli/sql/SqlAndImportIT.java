@@ -18,6 +18,7 @@ import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +26,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.TimeZone;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -421,6 +421,7 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
+  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*stock")
   @ValueSource(
       strings = {
         "CREATE MACRO find_rows(x) AS TABLE WITH p AS (SELECT x AS bound) %s, p WHERE stock = bound; FROM find_rows('1.5')",
@@ -443,6 +444,7 @@ class SqlAndImportIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "sql-compares-tuples-inexactly", symptom = "Expected size: 1 but was: 0")
   void comparesAQuotedTimeInATupleByValue() {
     assertThat(
             runQuery(
@@ -453,60 +455,14 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
+  @ExpectedFailure(bug = "sql-compares-tuples-inexactly", symptom = "Expecting empty but was")
   @ValueSource(strings = {"(stock, price) = (2, '1.251')", "(stock, note) = (1.5, '1.50')"})
   void roundsNoConstantOfATuple(String condition) {
     assertThat(runQuery(ONE_ROW + "WHERE " + condition).out()).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          (stock, note) = ('2.0', '1.50')                                | true
-          (stock, note) = (2, '1.5')                                     | false
-          (stock, note) > (1.5, '1.50')                                  | true
-          (stock, note) BETWEEN (1.5, '') AND (1.6, '2')                 | false
-          (stock, price) IN (('3', '1.25'), ('02', '1.250'))             | true
-          (stock, price) NOT IN ((2, '1.251'), (2, '1.249'))             | true
-          (stock, due) = (2, '2027-01-01 12:00')                         | false
-          (stock, due) = (2, TIMESTAMP '2027-01-01 12:00')               | false
-          (note, (stock, seen)) IN (('1.50', (2, '2027-1-1')))           | true
-          CASE (stock, note) WHEN (1.5, '1.50') THEN true ELSE false END | false
-          [stock] = [1.5]                                                | false
-          [stock, stock] = ['2.0', '2']                                  | true
-          [stock]::VARCHAR[] = ['2.0']                                   | false
-          {'a': stock} = {'a': 1.5}                                      | false
-          {'a': stock, 'b': note} = {'b': '1.50', 'a': '2.0'}            | true
-          """)
-  void comparesNestedValuesByElement(String condition, String expected) throws IOException {
-    Path csv = Files.writeString(directory.resolve("single.csv"), "id\n1\n");
-    for (String script :
-        List.of(
-            "SELECT %1$s AS holds %2$s",
-            "SELECT %1$s AS holds %2$s, '%3$s' GROUP BY %1$s",
-            "CREATE VIEW v AS SELECT %1$s AS holds %2$s; FROM v",
-            "CREATE VIEW v AS %2$s, '%3$s'; SELECT %1$s AS holds FROM v",
-            "PREPARE q AS SELECT count(*) = 1 AS holds %2$s WHERE %1$s; EXECUTE q")) {
-      String query = script.formatted(condition, ONE_ROW, csv);
-      assertThat(runQuery(query).getField("holds")).as(query).containsExactly(expected);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "%s WHERE (stock, price) = (2, note)",
-        "%s, (SELECT (2, '1.250') AS pair) WHERE (stock, price) = pair",
-        "SET VARIABLE bound = '2.0'; %s WHERE (stock, 1) = (getvariable('bound'), 1)"
-      })
-  void refusesToCompareAnElementAsText(String script) {
-    assertThat(runCommand("sql", script.formatted(ONE_ROW)).expectExitCode(2).err())
-        .contains("tuple", "cast");
-  }
-
   @Test
+  @ExpectedFailure(bug = "sql-refuses-filtered-literal", symptom = "'1.5' would be rounded")
   void acceptsALiteralThatAFilterExcludes() {
     String query =
         "WITH p(k, x) AS (VALUES ('stock', '2'), ('price', '1.5'))"
@@ -515,52 +471,6 @@ class SqlAndImportIT {
     CliRun run = runCommand("sql", query);
     assertThat(run.err()).isEmpty();
     assertThat(run.getLines()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "WHERE stock = (SELECT x FROM p WHERE k = '%s')",
-        "JOIN p ON stock = p.x WHERE k LIKE '%s'",
-        ", '%2$s', p WHERE stock = x AND k = '%1$s'"
-      })
-  void refusesALiteralOnlyIfItPassesTheFilter(String ending) throws IOException {
-    Path csv = Files.writeString(directory.resolve("single.csv"), "id\n1\n");
-    String query = "WITH p(k, x) AS (VALUES ('stock', '2'), ('price', '1.5'))" + ONE_ROW + ending;
-    assertThat(runQuery(query.formatted("stock", csv)).getLines()).hasSize(1);
-    assertThat(runCommand("sql", query.formatted("price", csv)).expectExitCode(2).err())
-        .contains("'1.5' would be rounded");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"stock = bound::INT", "stock = round_text(bound)"})
-  void acceptsAnExplicitCastInATableMacro(String condition) {
-    String script =
-        "CREATE MACRO round_text(a) AS a::INT; CREATE MACRO find_rows(x) AS TABLE %s, (SELECT x AS bound) WHERE %s; FROM find_rows('1.5')"
-            .formatted(ONE_ROW, condition);
-    assertThat(runQuery(script).getLines()).hasSize(1);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "sql-refuses-filtered-literal", symptom = "'1.5' would be rounded")
-  void acceptsAJoinColumnWhoseLiteralAFilterExcludes() {
-    String query =
-        ONE_ROW
-            + "JOIN (VALUES ('stock', '2'), ('price', '1.5')) p(k, stock) USING (stock) WHERE k = 'stock'";
-    CliRun run = runCommand("sql", query);
-    assertThat(run.err()).isEmpty();
-    assertThat(run.getLines()).hasSize(1);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*true")
-  void roundsNoArgumentOfAMacroThatReadsCsv() throws IOException {
-    Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
-    String query =
-        "CREATE MACRO find_matches(x) AS TABLE SELECT stock = (SELECT x) FROM '%s'; FROM find_matches('1.5')"
-            .formatted(csv);
-    String output = runCommand("sql", query).out();
-    assertThat(output).withFailMessage("rounded comparison: %s", output).doesNotContain("true");
   }
 
   @Test
@@ -575,6 +485,7 @@ class SqlAndImportIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*true")
   void roundsNoLiteralOfAMacroBesideAViewOfCsv() throws IOException {
     Path csv = Files.writeString(directory.resolve("low.csv"), "stock\n2\n");
     String query =
@@ -690,6 +601,9 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
+  @ExpectedFailure(
+      bug = "sql-text-round-trip-changes-values",
+      symptom = "changed rows: .4.|changed rows: .3.")
   @ValueSource(
       strings = {
         "COPY saved TO '%1$s/saved.csv'; DELETE FROM saved; COPY saved FROM '%1$s/saved.csv'",
@@ -705,6 +619,7 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
+  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .1.")
   @ValueSource(strings = {"[code]", "{'code': code}"})
   void keepsNestedBytesThroughJson(String expression, @TempDir Path output) {
     String script =
@@ -720,31 +635,6 @@ class SqlAndImportIT {
     assertThat(ids).withFailMessage("changed rows: %s", ids).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          id,note/1,""/2,x             |                           | 1
-          1;""/2;NA                    | WITH CSV NULL AS 'NA'     | 1
-          "id","note"/"1",""/"2",      | (HEADER, store_rejects)   | 1
-          "id","note"/"1",""/"2","x"   |                           | 0
-          id,note/1,""/"",x            |                           | 0
-          id,note/1,""/2,              | (allow_quoted_nulls true) | 0
-          id,note/1,""/2,              | CSV FORCE NOT NULL note   | 2
-          """)
-  void infersWhetherAQuotedEmptyFieldIsNull(String lines, String options, String emptyCount)
-      throws IOException {
-    Path csv = Files.writeString(directory.resolve("notes.csv"), lines.replace('/', '\n'));
-    CliRun run =
-        runQuery(
-            "BEGIN; CREATE TABLE notes (id INT, note VARCHAR); COPY notes FROM '%s' %s; SELECT count(*) AS total, count(*) FILTER (note = '') AS empty FROM notes"
-                .formatted(csv, Objects.toString(options, "")));
-    assertThat(run.getField("total")).containsExactly("2");
-    assertThat(run.getField("empty")).containsExactly(emptyCount);
-  }
-
   @Test
   @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .1.")
   void keepsAnEmptyStringThroughReadCsv(@TempDir Path output) {
@@ -756,15 +646,114 @@ class SqlAndImportIT {
   }
 
   @Test
-  void unescapesNestedBytesInReadJson() throws IOException {
-    Path json =
+  void unescapesJsonBytesIfAMacroReturnsTheFormat() {
+    assertThat(
+            copyBytesThroughJson(
+                "CREATE MACRO get_format() AS 'json'; COPY saved FROM '%1$s' (FORMAT get_format())"))
+        .containsExactly("4100FF");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "5C7830305C78")
+  void unescapesJsonBytesInExplainAnalyze() {
+    assertThat(copyBytesThroughJson("EXPLAIN ANALYZE COPY saved FROM '%1$s'"))
+        .containsExactly("4100FF");
+  }
+
+  /** Returns the hexadecimal values that {@code copyStatement} loads from the path {@code %1$s}. */
+  private static List<String> copyBytesThroughJson(String copyStatement) {
+    String script =
+        "COPY (SELECT unhex('4100FF') AS code) TO '%1$s'; CREATE TABLE saved (code BLOB); "
+            + copyStatement
+            + "; SELECT hex(code) AS digits FROM saved";
+    return runQuery(script.formatted(directory.resolve("escaped.json"))).getField("digits");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1,"","x"/2,5,"y"/                   |                     | 1:null:x 2:5:y
+          id,n,s/"1","NA","x"/                | (HEADER, NULL 'NA') | 1:null:x
+          "id","n","s"/1,4,""/                | (HEADER)            | 1:4:null
+          title/"id","n","s"/"1","4",""/      | (HEADER, SKIP 1)    | 1:4:null
+          id,n,s~/1,4,"a/b"~/2,5,c~/          |                     | 1:4:a/b 2:5:c
+          """)
+  void copiesEveryRowAndNullOfACsvFile(String lines, String options, String expectedRows)
+      throws IOException {
+    Path csv =
         Files.writeString(
-            directory.resolve("lists.json"), "{\"codes\": [\"A\\\\x00\"], \"raw\": \"é\"}");
-    CliRun run =
-        runQuery(
-            "SELECT hex(codes[1] || raw) AS bytes FROM read_json('%s', columns = {codes: 'BLOB[]', raw: 'BLOB'})"
-                .formatted(json));
-    assertThat(run.getField("bytes")).containsExactly("4100C3A9");
+            directory.resolve("dialect.csv"), lines.replace('/', '\n').replace('~', '\r'));
+    String script =
+        """
+        CREATE TABLE copied (id INT, n INT, s VARCHAR);
+        COPY copied FROM '%s' %s;
+        SELECT concat_ws(':', id, ifnull(n::VARCHAR, 'null'), ifnull(replace(s, chr(10), '/'), 'null')) AS fields
+        FROM copied ORDER BY id
+        """
+            .formatted(csv, options == null ? "" : options);
+    assertThat(runQuery(script).getField("fields")).containsExactly(expectedRows.split(" ", -1));
+  }
+
+  @Test
+  void copiesFromStandardInputInAScriptWithAListFunction() throws Exception {
+    Process process =
+        createSqlProcess(
+                "CREATE TABLE piped (s VARCHAR); COPY piped FROM stdin (HEADER); SELECT count(split_part(s, ',', 1)) AS total FROM piped")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try (OutputStream input = process.getOutputStream()) {
+      input.write("s\na\nb\n".getBytes(ISO_8859_1));
+    }
+    assertThat(process.getInputStream()).hasContent("{\"total\":2}\n");
+    assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  void keepsThePreviousExportIfALiteralIsRefused(@TempDir Path output) {
+    String copy =
+        "COPY (FROM (SELECT range AS id, range // 2 AS part FROM range(4)) WHERE %s) TO '%s' (PARTITION_BY part, OVERWRITE)";
+    runQuery(copy.formatted("true", output));
+    assertThat(
+            runCommand("sql", copy.formatted("id = (SELECT '1.5')", output))
+                .expectExitCode(2)
+                .err())
+        .contains("'1.5' would be rounded");
+    assertThat(runQuery("FROM '%s/*/*.csv'".formatted(output)).getLines()).hasSize(4);
+  }
+
+  @Test
+  void evaluatesNextvalOnceInAScriptWithAList() {
+    String script =
+        "CREATE SEQUENCE s; CREATE TABLE numbers AS FROM range(nextval('s')); SELECT count([1]) AS total FROM numbers";
+    assertThat(runQuery(script).getField("total")).containsExactly("1");
+  }
+
+  /** A hash join on a disjunction and a key filter with IN both need the expression rewriter. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'%1$s' a JOIN '%1$s' b ON a.id = b.id OR (a.id IS NULL AND b.id IS NULL) WHERE split_part(a.sku, ' ', 1) = 's1'",
+        "(SELECT 7::BIGINT id, 's1' sku, 71::BIGINT stock) WHERE id IN (7, 8) AND (sku, stock) IN (('s1', 71), ('s2', 72))"
+      })
+  void keepsTheExpressionRewriterEnabled(String source) throws IOException {
+    Path csv = Files.writeString(directory.resolve("joined.csv"), "id,sku\n7,s1\n");
+    String query =
+        "SELECT current_setting('disabled_optimizers') AS names FROM " + source.formatted(csv);
+    assertThat(runQuery(query).getField("names"))
+        .singleElement()
+        .asString()
+        .doesNotContain("expression_rewriter");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-casts-values", symptom = "rounded comparison: .*stock")
+  void roundsNoLiteralOfAColumnInAnInList() {
+    String output =
+        runCommand("sql", ONE_ROW + ", (VALUES ('1.5')) p(x) WHERE stock IN (x, 7)").out();
+    assertThat(output).withFailMessage("rounded comparison: %s", output).isEmpty();
   }
 
   @Test
@@ -972,15 +961,7 @@ class SqlAndImportIT {
 
   @Test
   void usesTheGregorianCalendarInEveryLocale() throws Exception {
-    var command =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "sql",
-            "SELECT year(to_timestamp(0)) AS y",
-            "--server=" + cluster.getServers());
+    ProcessBuilder command = createSqlProcess("SELECT year(to_timestamp(0)) AS y");
     command.environment().put("LC_ALL", "th_TH.UTF-8");
     Process process = command.redirectError(ProcessBuilder.Redirect.DISCARD).start();
     assertThat(process.getInputStream()).hasContent("{\"y\":1970}\n");
@@ -1072,6 +1053,17 @@ class SqlAndImportIT {
     } finally {
       TimeZone.setDefault(original);
     }
+  }
+
+  private static ProcessBuilder createSqlProcess(String query) {
+    return new ProcessBuilder(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-cp",
+        System.getProperty("java.class.path"),
+        Main.class.getName(),
+        "sql",
+        query,
+        "--server=" + cluster.getServers());
   }
 
   private static CliRun runQuery(String query) {
