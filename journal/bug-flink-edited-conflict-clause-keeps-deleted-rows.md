@@ -6,12 +6,10 @@ Status: open.
 
 **Cause.** Flink's materializer finds a retracted row by its values, and has stored those of the former expression.
 
-**Partial fix.** With `DO DEDUPLICATE` and any strategy, `RestoredRows` stores a hash of the query's expressions, and marks the restored rows if it differs. A retraction that equals no row then removes a marked one, if the key's rows come from one source row, or if there is only one and the job has seen every row that it retracts. Otherwise the job fails with advice.
-An edit of only a filter marks nothing, because a retraction can then belong to a row that was never stored. An earlier release's savepoint has no hash, so its rows are marked if no retraction of an unedited query could lack a row.
+**Failed attempt.** For `DO DEDUPLICATE`, the materializer stored a hash of the query's expressions, and marked its restored rows if the hash differed. A retraction that equaled no row then removed a marked one, or failed the job if it could belong to several. That fixed the reported case, but [deleted valid rows and failed unedited jobs](bug-flink-restored-row-marks-break-correct-jobs.md), so it was reverted.
 
-**What remains.** `DO NOTHING` and `DO ERROR`. Their operator matches rows in private methods, in buffers per watermark, so the connector cannot substitute a retraction before it; by reading, a fix must replace that operator.
-The job also cannot tell that a retraction lacks a row if a filter is edited together with an expression, or if the edited value equals another row of the key.
+The operator of `DO NOTHING` and `DO ERROR` matches rows in private methods, in buffers per watermark. By reading, a fix must replace it.
 
-**Tests.** In `UnsafeOptionsIT`, `materializerDeletesRowsOfFormerExpression` and `materializerFailsAtAmbiguousRetractionOfFormerExpression` cover the fix; the first failed without it. `materializerKeepsOtherRowOfKeyAfterEditOfFilter` guards its limit. `materializerThatKeepsTheFirstRowDeletesRowOfFormerExpression` is expected to fail.
+**Not tried.** Removing all rows of a key at a retraction without an equal row, only if the key identifies one source row. That needs no hash, but does not cover joins.
 
-**Cost.** One more state read per change. The first start after an edit or an upgrade visits every key, and stores two counts for each.
+**Tests.** In `UnsafeOptionsIT`, `materializerDeletesRowsOfFormerExpression` and `materializerThatKeepsTheFirstRowDeletesRowOfFormerExpression` are expected to fail.

@@ -1,21 +1,19 @@
-# An earlier release's savepoint has retracted rows, which returned after a delete
+# An earlier release's savepoint has retracted rows, which return after a delete
 
-Status: fixed.
+Status: open.
 
 **Found** by a developer (a model), on real processes with the strategies `LEGACY` and `MAP`. Under build 4e0750cc, a join with `ON CONFLICT` selects the metadata timestamp, and a row is updated. After the upgrade the row is deleted, and the sink returns to its value before the update. Rows without such an update are deleted.
 
-**Cause.** That build's materializer dropped each retraction with another timestamp, so its state has rows that have left the result. The savepoint does not say which, so no right result is possible.
+**Cause.** That build's materializer dropped each retraction with another timestamp, so its state has rows that have left the result. The savepoint does not say which.
 
-**Fix.** If such a query resumes an earlier release's savepoint, `RestoredRows` marks all but the last row of each key. The job fails with advice before a retraction would write a marked row, or would remove one instead of an equal last row.
-Rows that the earlier release has wrongly left in the table stay there, like its other wrong results.
-
-**Other attempts.** Both were rejected by reading.
+**Attempts.** The first two were rejected by reading.
 
 | Option | Result |
 |---|---|
-| Keeping only the last row of each key | Loses rows if several have one key |
-| Refusing state in which a key has several rows | Also stops jobs that never retract one |
+| Keeping only the last row of each key | Loses rows if several have one key. A row that was deleted before the savepoint still stays. |
+| Refusing state in which a key has several rows | Also stops jobs whose state is right, and misses the deleted rows |
+| Marking all but the last restored row of each key, and failing the job before a retraction exposes one | Implemented and [reverted](bug-flink-restored-row-marks-break-correct-jobs.md). It turned this bug into a job failure, but also failed correct jobs at their first update. |
 
-**Test.** `UnsafeOptionsIT.jobFailsBeforeRowReturnsThatEarlierReleaseKept` takes its savepoint with Flink's unchanged materializer, and failed without the fix. On real processes with RocksDB, a savepoint of build 4e0750cc resumed, and the job failed at the delete of the updated row.
+**Not tried.** Keeping only the last row if the sink's key has the primary key of each input that can multiply rows.
 
-**Cost.** A job whose marked rows are all in the result fails too. See also the [cost of the marks](bug-flink-edited-conflict-clause-keeps-deleted-rows.md).
+**Test.** `UnsafeOptionsIT.rowWhoseRetractionWasDroppedBeforeSavepointDoesNotReturn` is expected to fail.

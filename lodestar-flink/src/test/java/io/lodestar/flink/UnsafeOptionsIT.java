@@ -1,6 +1,7 @@
 package io.lodestar.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.functions.ScalarFunction;
 import org.junit.jupiter.api.AfterAll;
@@ -134,6 +136,36 @@ class UnsafeOptionsIT {
     orders.deleteRow(Row.of("id", 4));
 
     assertThat(drainJob(job)).containsOnly(createRow(3, 9), otherRow, LAST_ROW);
+  }
+
+  /** Orders 2 and 3 have no match, and a {@code tag} that no key of the sink can have. */
+  @ParameterizedTest
+  @CsvSource({"STRING,", "UUID, malformed"})
+  void lookupJoinIgnoresUnmatchedRetractionWithInvalidKey(String tagType, String invalidTag) {
+    String validTag = "00000000-0000-0000-0000-000000000001";
+    orders = createTable("tagged_orders", "id INT, sku INT, tag STRING");
+    sink =
+        cluster.createTable(
+            "tagged_sink" + testIndex, "id INT, sku INT, tag " + tagType, "id", "tag");
+    for (int id : List.of(2, 3)) {
+      Row order = createRow(id, 5);
+      orders.upsertRow(invalidTag == null ? order : order.withValue("tag", invalidTag));
+    }
+    orders.upsertRow(FIRST_ROW.withValue("tag", validTag));
+    JobID job =
+        submitStatement(
+            formatInsert("SELECT o.id, p.sku, o.tag" + LOOKUP_JOIN),
+            Map.of("restart-strategy.type", "none"));
+    waitForSinkRowCount(job, 1);
+
+    orders.deleteRow(Row.of("id", 3));
+    orders.upsertRow(createRow(2, 1).withValue("tag", validTag));
+    waitForSinkRowCount(job, 2);
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink.getInfo().name()))
+        .extracting(row -> row.getValue("id"))
+        .containsOnly(1, 2);
   }
 
   @Test
@@ -598,34 +630,47 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).containsOnly(LAST_ROW);
   }
 
+  /** The second query retracts another value than the first has stored, as earlier releases did. */
+  @Test
+  @ExpectedFailure(bug = "flink-savepoint-has-retracted-rows", symptom = STALE_ROW)
+  void rowWhoseRetractionWasDroppedBeforeSavepointDoesNotReturn() {
+    String query =
+        "SELECT o.id, p.sku * (%s) FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
+    JobID job = startJob(query.formatted("p.sku"));
+    waitForSinkRow(1);
+    job = resumeJob(query.formatted("p.sku + 1"), flink.stopWithSavepoint(job, false));
+    orders.upsertRow(createRow(1, 9));
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 90)));
+    job = resumeJob(query.formatted("RAND_INTEGER(1)"), flink.stopWithSavepoint(job, false));
+
+    orders.deleteRow(Row.of("id", 1));
+
+    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW, createRow(1, 90));
+  }
+
   /** Before another connector's sink, Flink's materializer acts as in earlier releases. */
   @ParameterizedTest
-  @CsvSource({"LEGACY, 9", "LEGACY, 1", "MAP, 9", "ADAPTIVE, 1"})
-  void jobFailsBeforeRowReturnsThatEarlierReleaseKept(String strategy, int updatedSku) {
-    sink = cluster.createTable("wide_sink" + testIndex, "id INT, sku INT, nonce INT", "id");
+  @ValueSource(strings = {"LEGACY", "MAP"})
+  void joinAcceptsUpdateOfRowThatWasUpdatedBeforeUpgrade(String strategy) {
+    sink = createTable("wide_sink", "id INT, sku INT, nonce INT");
+    products.upsertRow(createRow(5, 5));
     String query =
         " SELECT o.id, record_id(o.id, p.sku), RAND_INTEGER(2000000000 + p.sku) FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
     Map<String, String> settings = new HashMap<>(Map.of(MATERIALIZER_STRATEGY, strategy));
     settings.put("parallelism.default", "1");
     JobID job = submitStatement("INSERT INTO foreign_sink" + query, settings);
-    orders.upsertRow(createRow(2, 9));
-    waitForRecordedIds(Set.of(1, 2));
-    orders.upsertRow(createRow(1, updatedSku));
-    orders.upsertRow(createRow(3, 1));
+    waitForRecordedIds(Set.of(1));
+    orders.upsertRow(createRow(1, 9));
+    orders.upsertRow(createRow(3, 9));
     waitForRecordedIds(Set.of(3));
     settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
-    // The marks must outlast the first savepoint of this release.
     job = submitStatement(formatInsert(query), settings);
-    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
-    settings.put("parallelism.default", "2");
-    job = submitStatement(formatInsert(query), settings);
-    // A key with one restored row still accepts updates.
-    orders.upsertRow(createRow(2, 1));
-    waitForSinkRow(2);
 
-    orders.deleteRow(Row.of("id", 1));
+    orders.upsertRow(createRow(1, 5));
 
-    assertThat(flink.waitForFailure(job)).contains("an earlier release has kept retracted rows");
+    assertThat(drainJob(job))
+        .extracting(row -> row.getValue("id"), row -> row.getValue("sku"))
+        .containsOnly(tuple(1, 5), tuple(9, 9));
   }
 
   @ParameterizedTest
@@ -640,6 +685,7 @@ class UnsafeOptionsIT {
           LEGACY   | orders JOIN (SELECT sku product FROM products) ON sku = product
           LEGACY   | changes WHERE change_offset >= 0 AND sku < 5 UNION ALL SELECT id, sku FROM changes WHERE sku >= 5
           """)
+  @ExpectedFailure(bug = "flink-edited-conflict-clause-keeps-deleted-rows", symptom = STALE_ROW)
   void materializerDeletesRowsOfFormerExpression(String strategy, String from) {
     String statement =
         formatInsert("SELECT id, sku * %d FROM " + from + " ON CONFLICT DO DEDUPLICATE");
@@ -659,7 +705,12 @@ class UnsafeOptionsIT {
     orders.upsertRow(createRow(2, 9));
     orders.deleteRow(Row.of("id", 2));
 
-    assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsOnly(3, 9);
+    assertThat(drainJob(job))
+        .extracting(row -> row.getValue("id"))
+        .contains(3, 9)
+        .as("the final rows")
+        .doesNotContain(1, 2)
+        .hasSize(2);
   }
 
   @Test
@@ -681,33 +732,65 @@ class UnsafeOptionsIT {
         .doesNotContain(createRow(1, 2));
   }
 
+  /** Once the table has an unused column, the planner reorders the scan's fields. */
   @Test
-  void materializerFailsAtAmbiguousRetractionOfFormerExpression() {
-    String query = "SELECT sku, id * %d FROM orders ON CONFLICT DO DEDUPLICATE";
-    JobID job = startJob(query.formatted(2));
-    waitForSinkRow(1);
+  void materializerIgnoresRetractionOfUnseenRowAfterColumnIsAddedToTheSource() {
+    String query =
+        "SELECT sku, id * 2 FROM %s /*+ OPTIONS('scan.startup.mode' = 'latest') */ ON CONFLICT DO DEDUPLICATE"
+            .formatted(orders.getInfo().name());
+    JobID job = startJob(query);
     orders.upsertRow(createRow(2, 1));
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 4)));
-    job = resumeJob(query.formatted(3), flink.stopWithSavepoint(job, false));
+    waitForSinkRow(1);
+    String savepoint = flink.stopWithSavepoint(job, false);
+    addColumn(orders);
+    job = resumeJob(query, savepoint);
 
-    orders.deleteRow(Row.of("id", 2));
+    orders.deleteRow(Row.of("id", 1));
 
-    assertThat(flink.waitForFailure(job)).contains("its query was edited");
+    assertThat(drainJob(job)).containsOnly(createRow(1, 4), createRow(9, 18));
   }
 
   /** The retraction belongs to a row that the former filter has dropped. */
-  @Test
-  void materializerKeepsOtherRowOfKeyAfterEditOfFilter() {
-    String query = "SELECT sku, id * 2 FROM orders WHERE id + 1 <> %d ON CONFLICT DO DEDUPLICATE";
-    orders.upsertRow(createRow(2, 1));
-    orders.upsertRow(createRow(3, 3));
-    JobID job = startJob(query.formatted(3));
+  @ParameterizedTest
+  @CsvSource({
+    "WHERE id + 1 <> 3, WHERE id + 1 <> 0",
+    "WHERE region < 2, WHERE id + 1 <> 0",
+    "JOIN products p ON p.id = o.sku AND o.id <= p.sku, JOIN products p ON p.id = o.sku AND o.id <= p.sku * 2"
+  })
+  void materializerKeepsOtherRowOfKeyAfterEditOfFilter(String formerFilter, String editedFilter) {
+    String query = "SELECT o.sku, o.id * 2 FROM orders o %s ON CONFLICT DO DEDUPLICATE";
+    orders = createTable("regional_orders", "id INT, sku INT, region INT");
+    products.upsertRow(createRow(3, 3));
+    orders.upsertRow(createRow(1, 1).withValue("region", 1));
+    orders.upsertRow(createRow(2, 1).withValue("region", 2));
+    orders.upsertRow(createRow(3, 3).withValue("region", 1));
+    JobID job = startJob(query.formatted(formerFilter));
     List.of(1, 3).forEach(this::waitForSinkRow);
-    job = resumeJob(query.formatted(0), flink.stopWithSavepoint(job, false));
+    job = resumeJob(query.formatted(editedFilter), flink.stopWithSavepoint(job, false));
 
     orders.deleteRow(Row.of("id", 2));
 
     assertThat(drainJob(job)).containsOnly(createRow(1, 2), createRow(3, 6), createRow(9, 18));
+  }
+
+  /** Before another connector's sink, Flink's materializer acts as in earlier releases. */
+  @Test
+  void materializerKeepsOtherRowOfKeyAfterUpgradeWithEditOfFilter() {
+    String query =
+        " SELECT sku, record_id(id, id), 0 FROM orders WHERE id + 1 <> %d ON CONFLICT DO DEDUPLICATE";
+    Row storedRow = FIRST_ROW.withValue("nonce", 0);
+    sink = createTable("wide_sink", "id INT, sku INT, nonce INT");
+    sink.upsertRow(storedRow);
+    List.of(createRow(2, 1), createRow(3, 3)).forEach(orders::upsertRow);
+    JobID job =
+        submitStatement(
+            "INSERT INTO foreign_sink" + query.formatted(3), Map.of("parallelism.default", "1"));
+    waitForRecordedIds(Set.of(1, 3));
+    job = resumeJob(query.formatted(0), flink.stopWithSavepoint(job, false));
+
+    orders.deleteRow(Row.of("id", 2));
+
+    assertThat(drainJob(job)).containsOnly(storedRow, LAST_ROW.withValue("nonce", 0));
   }
 
   /** With filters on the key, no row moves, and the planner can drop retractions. */
@@ -937,6 +1020,23 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).containsOnly(createRow(298, 298), createRow(299, 299), LAST_ROW);
   }
 
+  /** The aggregate's parallelism is unset, and the projection's is that of the environment. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s UNION ALL %s", "%2$s UNION ALL %1$s"})
+  void unionForwardsBranchesWithDefaultParallelism(String union) {
+    String query =
+        union.formatted(
+            "SELECT -1 - sku, SUM(id) FROM orders GROUP BY sku", "SELECT id, sku + 1 FROM orders");
+
+    assertThat(
+            createEnvironment(Map.of("parallelism.default", "3"))
+                .explainSql(
+                    formatInsert(query + " ON CONFLICT DO DEDUPLICATE"),
+                    ExplainDetail.JSON_EXECUTION_PLAN))
+        .contains("\"FORWARD\"")
+        .doesNotContain("\"GLOBAL\"", "\"REBALANCE\"");
+  }
+
   /** With the hint, Flink does not merge the sinks. */
   @Test
   void mirroredStatementsOfSharedWriterKeepEachOthersRows() {
@@ -1157,6 +1257,10 @@ class UnsafeOptionsIT {
   }
 
   private JobID submitStatement(String statement, Map<String, String> settings) {
+    return FlinkCluster.submitJob(createEnvironment(settings), statement);
+  }
+
+  private TableEnvironment createEnvironment(Map<String, String> settings) {
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
     String declaration = "CREATE TEMPORARY TABLE %s WITH ('table' = '%2$s') LIKE %2$s";
     String ordersName = orders.getInfo().name();
@@ -1179,7 +1283,7 @@ class UnsafeOptionsIT {
     environment.executeSql(
         "CREATE TEMPORARY TABLE foreign_sink (id INT PRIMARY KEY NOT ENFORCED, sku INT, nonce INT) WITH ('connector' = 'blackhole')");
     environment.createTemporarySystemFunction("record_id", RecordId.class);
-    return FlinkCluster.submitJob(environment, statement);
+    return environment;
   }
 
   /** Returns the sink's rows once the job has processed all orders and stopped. */
@@ -1217,17 +1321,27 @@ class UnsafeOptionsIT {
         "the sink has id " + id, TIMEOUT, () -> sink.lookupRow(Row.of("id", id)).isPresent());
   }
 
+  private void waitForSinkRowCount(JobID job, int rowCount) {
+    Polling.waitUntil(
+        "the job has ended or the sink has " + rowCount + " rows",
+        TIMEOUT,
+        () -> flink.hasEnded(job) || cluster.scanRows(sink.getInfo().name()).size() == rowCount);
+  }
+
   private static void addColumn(Table table) {
     cluster
         .createEnvironment(Map.of())
         .executeSql("ALTER TABLE " + table.getInfo().name() + " ADD note STRING");
   }
 
-  /** One bucket gives all changes one order. */
   private static Table createTable(String namePrefix) {
+    return createTable(namePrefix, "id INT, sku INT");
+  }
+
+  /** One bucket gives all changes one order. */
+  private static Table createTable(String namePrefix, String columns) {
     return cluster.client.createTable(
-        TableSpec.of(namePrefix + testIndex, Schema.parse("id INT, sku INT", "id"))
-            .withBucketCount(1));
+        TableSpec.of(namePrefix + testIndex, Schema.parse(columns, "id")).withBucketCount(1));
   }
 
   private static Row createRow(int id, int sku) {

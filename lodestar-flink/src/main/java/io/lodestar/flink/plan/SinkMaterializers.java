@@ -27,17 +27,10 @@ public final class SinkMaterializers {
             || (operator instanceof SinkUpsertMaterializer
                 && readField(SinkUpsertMaterializer.class, EQUALISER_FIELD, operator).getClass()
                     == GeneratedRecordEqualiser.class);
-    return hasGeneratedEqualiser && !hasUpsertKey(operator)
+    return hasGeneratedEqualiser
+            && !(Boolean) readField(operator.getClass(), "hasUpsertKey", operator)
         ? Optional.of(operator)
         : Optional.empty();
-  }
-
-  public static boolean hasUpsertKey(Object materializer) {
-    Class<?> owner =
-        materializer instanceof SinkUpsertMaterializerV2
-            ? SinkUpsertMaterializerV2.class
-            : SinkUpsertMaterializer.class;
-    return (Boolean) readField(owner, "hasUpsertKey", materializer);
   }
 
   /** {@code materializer} must be a {@link SinkUpsertMaterializerV2}. */

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.plan.SinkMaterializers;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -36,26 +35,21 @@ final class SinkUpsertMaterializerWithMaxima extends SinkUpsertMaterializer {
   private final FieldProjection allFields;
   private final RowType rowType;
   private final int[] metadataFields;
-  private final RestoredRows restoredRows;
 
   @SuppressWarnings("unchecked")
-  private SinkUpsertMaterializerWithMaxima(
-      Object original, Transformation<?> node, TableBinding binding) {
+  private SinkUpsertMaterializerWithMaxima(Object original, RowType rowType, int[] metadataFields) {
     super(
         (StateTtlConfig) getField(original, "ttlConfig"),
         (TypeSerializer<RowData>) getField(original, "serializer"),
         (GeneratedRecordEqualiser) getField(original, SinkMaterializers.EQUALISER_FIELD),
         null,
         null);
-    rowType = binding.rowType();
     allFields = new FieldProjection(rowType, IntStream.range(0, rowType.getFieldCount()).toArray());
-    metadataFields = findOrderedMetadata(node, rowType.getFieldCount());
-    restoredRows =
-        new RestoredRows(
-            node, binding, ((StateTtlConfig) getField(original, "ttlConfig")).isEnabled());
+    this.rowType = rowType;
+    this.metadataFields = metadataFields;
   }
 
-  /** Must follow {@link StableColumnEqualiser#installInMaterializer}. */
+  /** Replaces a materializer in which {@link StableColumnEqualiser} has been installed. */
   static void replaceMaterializer(Transformation<?> sinkInput, TableBinding binding) {
     for (Transformation<?> node = sinkInput;
         UpstreamGraph.forwardsRows(node);
@@ -63,12 +57,16 @@ final class SinkUpsertMaterializerWithMaxima extends SinkUpsertMaterializer {
       if (node instanceof OneInputTransformation<?, ?> oneInput
           && oneInput.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory
           && factory.getOperator() instanceof SinkUpsertMaterializer original
-          && !SinkMaterializers.hasUpsertKey(original)) {
-        writeField(
-            SimpleOperatorFactory.class,
-            "operator",
-            factory,
-            new SinkUpsertMaterializerWithMaxima(original, node, binding));
+          && getField(original, SinkMaterializers.EQUALISER_FIELD)
+              instanceof StableColumnEqualiser) {
+        int[] metadataFields = findOrderedMetadata(node, binding.rowType().getFieldCount());
+        if (metadataFields.length > 0) {
+          writeField(
+              SimpleOperatorFactory.class,
+              "operator",
+              factory,
+              new SinkUpsertMaterializerWithMaxima(original, binding.rowType(), metadataFields));
+        }
       }
     }
   }
@@ -92,23 +90,13 @@ final class SinkUpsertMaterializerWithMaxima extends SinkUpsertMaterializer {
   }
 
   @Override
-  public void open() throws Exception {
-    super.open();
-    restoredRows.open(this, List.of("values"), this::readRows);
-  }
-
   @SuppressWarnings("unchecked")
-  private List<RowData> readRows() throws IOException {
-    return requireNonNullElse(
-        ((ValueState<List<RowData>>) getField(this, "state")).value(), List.of());
-  }
-
-  @Override
   public void processElement(StreamRecord<RowData> element) throws Exception {
-    RowData row = restoredRows.resolveChange(element.getValue());
-    if (metadataFields.length > 0 && RowDataUtil.isAccumulateMsg(row)) {
+    RowData row = element.getValue();
+    if (RowDataUtil.isAccumulateMsg(row)) {
       var equaliser = (RecordEqualiser) getField(this, "equaliser");
-      for (RowData stored : readRows()) {
+      var state = (ValueState<List<RowData>>) getField(this, "state");
+      for (RowData stored : requireNonNullElse(state.value(), List.<RowData>of())) {
         if (equaliser.equals(stored, row)) {
           row = raiseMetadata(row, stored);
         }

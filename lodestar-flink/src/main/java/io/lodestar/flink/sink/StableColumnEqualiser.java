@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
+import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.table.data.RowData;
@@ -45,47 +46,50 @@ final class StableColumnEqualiser extends GeneratedRecordEqualiser {
         node = node.getInputs().get(0)) {
       if (node instanceof OneInputTransformation<?, ?> operator) {
         SinkMaterializers.findIfComparingAllColumns(operator.getOperatorFactory())
-            .ifPresent(materializer -> replaceEqualiser(operator, materializer, binding));
+            .ifPresent(
+                materializer ->
+                    replaceEqualiser(
+                        operator.getOperatorFactory(),
+                        materializer,
+                        findUnstableColumns(operator).indexes(),
+                        binding));
       }
     }
   }
 
   private static void replaceEqualiser(
-      OneInputTransformation<?, ?> node, Object materializer, TableBinding binding) {
-    int[] stableFields = findStableFields(node);
-    boolean hasUnstableFields = stableFields.length < binding.rowType().getFieldCount();
-    var projection = new FieldProjection(binding.rowType(), stableFields);
-    if (materializer instanceof SinkUpsertMaterializer) {
-      if (hasUnstableFields) {
-        TaskEnvironments.writeField(
-            SinkUpsertMaterializer.class,
-            SinkMaterializers.EQUALISER_FIELD,
-            materializer,
-            new StableColumnEqualiser(projection));
-      }
+      StreamOperatorFactory<?> factory,
+      Object materializer,
+      Set<Integer> unstableFields,
+      TableBinding binding) {
+    if (unstableFields.isEmpty()) {
       return;
     }
-    SequencedMultiSetStateContext context = SinkMaterializers.getStateContext(materializer);
-    if (hasUnstableFields) {
+
+    int[] stableFields =
+        IntStream.range(0, binding.rowType().getFieldCount())
+            .filter(field -> !unstableFields.contains(field))
+            .toArray();
+    var projection = new FieldProjection(binding.rowType(), stableFields);
+    if (materializer instanceof SinkUpsertMaterializer) {
+      TaskEnvironments.writeField(
+          SinkUpsertMaterializer.class,
+          SinkMaterializers.EQUALISER_FIELD,
+          materializer,
+          new StableColumnEqualiser(projection));
+    } else {
+      SequencedMultiSetStateContext context = SinkMaterializers.getStateContext(materializer);
       TaskEnvironments.writeField(
           SequencedMultiSetStateContext.class,
           "keyExtractor",
           context,
           new StableKeyExtractor(projection));
+      TaskEnvironments.writeField(
+          SimpleOperatorFactory.class,
+          "operator",
+          factory,
+          new StableKeyMaterializer(context, stableFields));
     }
-    TaskEnvironments.writeField(
-        SimpleOperatorFactory.class,
-        "operator",
-        node.getOperatorFactory(),
-        new StableKeyMaterializer(
-            context, stableFields, new RestoredRows(node, binding, /* hasStateTtl= */ false)));
-  }
-
-  static int[] findStableFields(Transformation<?> node) {
-    TrackedColumns unstable = findUnstableColumns(node);
-    return IntStream.range(0, unstable.names().size())
-        .filter(field -> !unstable.indexes().contains(field))
-        .toArray();
   }
 
   /** Sets the unstable fields to null, which keeps the type of the keys in restored state. */

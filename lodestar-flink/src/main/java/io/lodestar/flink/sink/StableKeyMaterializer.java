@@ -2,8 +2,6 @@ package io.lodestar.flink.sink;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import io.lodestar.flink.TaskEnvironments;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.flink.api.common.state.ListState;
@@ -15,10 +13,8 @@ import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.runtime.state.VoidNamespace;
 import org.apache.flink.runtime.state.VoidNamespaceSerializer;
-import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.operators.sink.SinkUpsertMaterializerV2;
-import org.apache.flink.table.runtime.sequencedmultisetstate.SequencedMultiSetState;
 import org.apache.flink.table.runtime.sequencedmultisetstate.SequencedMultiSetState.Strategy;
 import org.apache.flink.table.runtime.sequencedmultisetstate.SequencedMultiSetStateContext;
 import org.apache.flink.table.runtime.sequencedmultisetstate.linked.LinkedMultiSetState;
@@ -31,23 +27,16 @@ import org.apache.flink.table.runtime.sequencedmultisetstate.linked.MetaSqnInfoS
  */
 final class StableKeyMaterializer extends SinkUpsertMaterializerV2 {
   private static final long serialVersionUID = 1L;
-  private static final String LIST_STATE_NAME = "list";
-
-  /** Each key with indexed rows has a value in this state of {@link LinkedMultiSetState}. */
-  private static final String INDEX_STATE_NAME = "highestSqnState";
 
   private final SequencedMultiSetStateContext stateContext;
   private final int[] stableFields;
-  private final RestoredRows restoredRows;
   private transient boolean hasOutdatedIndex;
 
   /** The key extractor of {@code stateContext} must keep only {@code stableFields}. */
-  StableKeyMaterializer(
-      SequencedMultiSetStateContext stateContext, int[] stableFields, RestoredRows restoredRows) {
+  StableKeyMaterializer(SequencedMultiSetStateContext stateContext, int[] stableFields) {
     super(/* hasUpsertKey= */ false, stateContext);
     this.stateContext = stateContext;
     this.stableFields = stableFields;
-    this.restoredRows = restoredRows;
   }
 
   @Override
@@ -72,39 +61,17 @@ final class StableKeyMaterializer extends SinkUpsertMaterializerV2 {
     if (hasOutdatedIndex && stateContext.config.getStrategy() != Strategy.VALUE_STATE) {
       rebuildIndex();
     }
-    restoredRows.open(this, listStateNames(), this::readRows);
-  }
-
-  @Override
-  public void processElement(StreamRecord<RowData> element) throws Exception {
-    super.processElement(element.replace(restoredRows.resolveChange(element.getValue())));
-  }
-
-  private List<String> listStateNames() {
-    return switch (stateContext.config.getStrategy()) {
-      case VALUE_STATE -> List.of(LIST_STATE_NAME);
-      case MAP_STATE -> List.of(INDEX_STATE_NAME);
-      case ADAPTIVE -> List.of(LIST_STATE_NAME, INDEX_STATE_NAME);
-    };
-  }
-
-  @SuppressWarnings("unchecked")
-  private List<RowData> readRows() throws Exception {
-    var rows =
-        (SequencedMultiSetState<RowData>)
-            TaskEnvironments.readField(
-                SinkUpsertMaterializerV2.class, "orderedMultiSetState", this);
-    return Streams.stream(rows.iterator()).map(entry -> entry.f0).toList();
   }
 
   private void rebuildIndex() throws Exception {
     LinkedMultiSetState rows = LinkedMultiSetState.create(stateContext, getRuntimeContext());
+    // Each key with indexed rows has a value in this state of LinkedMultiSetState.
     TypeSerializer<?> serializer = new MetaSqnInfoSerializer();
     getKeyedStateBackend()
         .applyToAllKeys(
             VoidNamespace.INSTANCE,
             VoidNamespaceSerializer.INSTANCE,
-            new ValueStateDescriptor<>(INDEX_STATE_NAME, serializer),
+            new ValueStateDescriptor<>("highestSqnState", serializer),
             (key, state) -> {
               List<Tuple2<RowData, Long>> entries = ImmutableList.copyOf(rows.iterator());
               rows.clear();

@@ -10,7 +10,6 @@ import io.lodestar.flink.plan.TrackedColumns;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.flink.api.dag.Transformation;
@@ -33,7 +32,7 @@ record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<
 
   static UnionBranch analyzeBranch(Transformation<?> lastNode, boolean isUpsert) {
     return new UnionBranch(
-        hashOperators(lastNode, UnionBranch::describeOperator),
+        hashOperators(lastNode),
         isUpsert,
         lastNode.getTransitivePredecessors().stream().anyMatch(UnionBranch::hasUnstableFilter),
         isUpsert ? ImmutableList.of() : findExpressions(lastNode));
@@ -51,13 +50,13 @@ record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<
   }
 
   /** Covers the order of each operator's inputs, but no partitioning, which has no description. */
-  static long hashOperators(Transformation<?> node, Function<Transformation<?>, String> describer) {
+  private static long hashOperators(Transformation<?> node) {
     if (node instanceof PartitionTransformation) {
-      return hashOperators(node.getInputs().get(0), describer);
+      return hashOperators(node.getInputs().get(0));
     }
     Hasher hasher = Hashing.sha256().newHasher();
-    hasher.putString(describer.apply(node).replaceFirst("^\\[\\d+]:", ""), UTF_8);
-    node.getInputs().forEach(input -> hasher.putLong(hashOperators(input, describer)));
+    hasher.putString(describeOperator(node).replaceFirst("^\\[\\d+]:", ""), UTF_8);
+    node.getInputs().forEach(input -> hasher.putLong(hashOperators(input)));
     return hasher.hash().asLong();
   }
 

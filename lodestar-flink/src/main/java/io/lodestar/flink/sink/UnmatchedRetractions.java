@@ -42,12 +42,15 @@ final class UnmatchedRetractions extends StreamMap<RowData, RowData> {
   private final UUID id = UUID.randomUUID();
   private final FieldProjection lookupInputKey;
   private final FieldProjection sinkKey;
+  private final PrimaryKeySelector keySelector;
   private long recordCount;
 
-  private UnmatchedRetractions(FieldProjection lookupInputKey, FieldProjection sinkKey) {
+  private UnmatchedRetractions(
+      FieldProjection lookupInputKey, FieldProjection sinkKey, PrimaryKeySelector keySelector) {
     super(row -> row);
     this.lookupInputKey = lookupInputKey;
     this.sinkKey = sinkKey;
+    this.keySelector = keySelector;
   }
 
   /** Returns the operator if a key of the sink belongs to one source row, and a lookup precedes. */
@@ -63,7 +66,8 @@ final class UnmatchedRetractions extends StreamMap<RowData, RowData> {
       return Optional.empty();
     }
     RowType sinkType = input.binding().rowType();
-    int[] keyFields = new PrimaryKeySelector(input.binding()).getKeyFields();
+    var keySelector = new PrimaryKeySelector(input.binding());
+    int[] keyFields = keySelector.getKeyFields();
     Transformation<?> joinInput = join.getInputs().get(0);
     RowType inputType = ((InternalTypeInfo<?>) joinInput.getOutputType()).toRowType();
     List<Optional<ColumnOrigin>> inputOrigins =
@@ -90,7 +94,9 @@ final class UnmatchedRetractions extends StreamMap<RowData, RowData> {
     }
     var operator =
         new UnmatchedRetractions(
-            new FieldProjection(inputType, inputFields), new FieldProjection(sinkType, keyFields));
+            new FieldProjection(inputType, inputFields),
+            new FieldProjection(sinkType, keyFields),
+            keySelector);
     var joinOperator = (ProcessOperator<RowData, RowData>) requireNonNull(findOperator(join));
     TaskEnvironments.writeField(
         AbstractUdfStreamOperator.class,
@@ -136,6 +142,12 @@ final class UnmatchedRetractions extends StreamMap<RowData, RowData> {
 
   private void emitKey(RowData lookupInput) {
     RowData key = sinkKey.expandRow(lookupInputKey.projectRow(lookupInput));
+    try {
+      keySelector.getKey(key);
+    } catch (IllegalArgumentException invalidKey) {
+      // The sink has no row with this key, which has a null or a malformed UUID, for example.
+      return;
+    }
     key.setRowKind(RowKind.DELETE);
     output.collect(new StreamRecord<>(key, TIMESTAMP));
   }

@@ -180,19 +180,6 @@ final class UpstreamGraph {
         && StableColumnEqualiser.findUnstableColumns(input.getTransformation()).indexes().isEmpty();
   }
 
-  /** Returns whether each retraction repeats a row that the job has emitted. */
-  static boolean retractsOnlyEmittedRows(Transformation<?> lastNode) {
-    return !hasNondeterministicCall(lastNode)
-        && lastNode.getTransitivePredecessors().stream()
-            .filter(node -> node.getInputs().isEmpty())
-            .allMatch(
-                node ->
-                    node instanceof SourceTransformation<?, ?, ?> source
-                        && source.getSource() instanceof LodestarSource lodestar
-                        && lodestar.startsWithSnapshot()
-                        && StableColumnEqualiser.findUnstableColumns(node).indexes().isEmpty());
-  }
-
   /** Returns whether the input ends, and an operator can retract rows that it has emitted. */
   boolean endsAfterTransientRows() {
     return hasOnlyBoundedSources()

@@ -3,6 +3,7 @@ package io.lodestar.flink.table;
 import io.lodestar.flink.TaskEnvironments;
 import io.lodestar.flink.sink.LodestarSink;
 import java.util.List;
+import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
@@ -21,10 +22,12 @@ import org.apache.flink.table.data.RowData;
 record OrderedSinkProvider(LodestarSink sink) implements DataStreamSinkProvider {
   @Override
   public DataStreamSink<?> consumeDataStream(ProviderContext context, DataStream<RowData> rows) {
+    int defaultParallelism = rows.getExecutionEnvironment().getParallelism();
     for (Transformation<?> node : rows.getTransformation().getTransitivePredecessors()) {
       for (Transformation<?> input : node.getInputs()) {
         if (input instanceof UnionTransformation<?> union && isOperator(node)) {
-          partitionBranches(union, node.getParallelism());
+          partitionBranches(
+              union, resolveParallelism(node, defaultParallelism), defaultParallelism);
         }
       }
     }
@@ -37,18 +40,27 @@ record OrderedSinkProvider(LodestarSink sink) implements DataStreamSinkProvider 
 
   /** A partitioning is no operator, so it changes no operator id. */
   @SuppressWarnings("unchecked")
-  private static void partitionBranches(UnionTransformation<?> union, int consumerParallelism) {
+  private static void partitionBranches(
+      UnionTransformation<?> union, int consumerParallelism, int defaultParallelism) {
     var branches =
         (List<Transformation<?>>)
             TaskEnvironments.readField(UnionTransformation.class, "inputs", union);
     for (int index = 0; index < branches.size(); index++) {
       Transformation<?> branch = branches.get(index);
       if (branch instanceof UnionTransformation<?> nested) {
-        partitionBranches(nested, consumerParallelism);
-      } else if (isOperator(branch) && branch.getParallelism() != consumerParallelism) {
+        partitionBranches(nested, consumerParallelism, defaultParallelism);
+      } else if (isOperator(branch)
+          && resolveParallelism(branch, defaultParallelism) != consumerParallelism) {
         branches.set(index, new PartitionTransformation<>(branch, new GlobalPartitioner<>()));
       }
     }
+  }
+
+  /** The planner leaves the parallelism unset after a hash exchange. */
+  private static int resolveParallelism(Transformation<?> node, int defaultParallelism) {
+    return node.getParallelism() == ExecutionConfig.PARALLELISM_DEFAULT
+        ? defaultParallelism
+        : node.getParallelism();
   }
 
   private static boolean isOperator(Transformation<?> node) {
