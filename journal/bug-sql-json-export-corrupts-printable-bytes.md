@@ -9,6 +9,6 @@ Status: fixed.
 - **Rejected:** Exporting printable bytes as they are, which `import` takes for base64. No form suits both readers.
 - **Failed attempt:** Detecting the format by binding a `COPY` with an option of JSON. For another format, the failure aborted the user's transaction.
 - **Remainder:** Another tester (a model) found that `FORMAT ('json')` and `FORMAT getvariable('f')` kept the escapes, because only the next token was read. The option is now evaluated. An independent tester (a model) of the operator's tools found the same for `FORMAT get_format()`, which was taken for a bare word. A call without arguments is now evaluated too; `unescapesJsonBytesIfAMacroReturnsTheFormat` fails without that.
-- **Limit:** [Nested bytes stay escaped](bug-sql-text-round-trip-changes-values.md). `read_json` is recognized without a schema name or `WITH ORDINALITY`, and if `columns` is written as `{name: 'BLOB'}`. A separate DuckDB needs `code::BLOB` on the text.
+- **Limit:** Nested bytes needed [another fix](bug-sql-text-round-trip-changes-values.md). `read_json` is recognized without a schema name or `WITH ORDINALITY`, and if `columns` is written as `{name: 'BLOB'}`. A separate DuckDB needs `code::BLOB` on the text.
 - **Test:** `SqlAndImportIT.readsBytesThatItExportedToJson` and `copiesFromAFileInATransaction`.
 - **Cost:** Such a `COPY` stores its rows twice. Such a `read_json` needs an alias to qualify its columns, and `filename = true` for that column.

@@ -3,11 +3,13 @@
 Status: open.
 
 - **Found by** an independent tester (a model) of the fixes to import and SQL, as a lead, and a developer (a model).
-- **Symptom:** Empty strings and bytes became null through `COPY FROM` a CSV file and through `IMPORT DATABASE`. With `EXPORT DATABASE (FORMAT json)`, the byte `\xFF` returns as those four characters. The exit code is 0.
+- **Symptom:** Empty strings and bytes became null through `COPY FROM` a CSV file and through `IMPORT DATABASE`. With `EXPORT DATABASE (FORMAT json)`, the byte `\xFF` returned as those four characters. The exit code is 0.
 - **Cause:** DuckDB reads `""` as null by default, and [does not unescape bytes in JSON](bug-sql-json-export-corrupts-printable-bytes.md).
 - **Fix:** `EXPORT DATABASE` adds `allow_quoted_nulls false` to the CSV statements of its `load.sql`.
-- **Still open:** `COPY FROM` a CSV file; pass that option, or use Parquet. Adding it always would refuse files that quote every field, so a fix needs the inference that `import` has. `IMPORT DATABASE` of JSON, whose statements DuckDB runs itself; a fix could rewrite them in `load.sql`. `read_csv` and `FROM 'FILE.csv'` read `""` as null too.
-- **Still open for nested bytes:** An independent tester (a model) of the fixes to SQL found that `COPY FROM` JSON into a `BLOB[]`, or a `STRUCT` with a `BLOB`, turns the bytes 41 00 FF into the text `A\x00\xFF`. `JsonInputs` unescapes only columns of the type `BLOB`. A fix needs an expression that follows the nested type. Parquet keeps the bytes.
-- **Still open in `EXPLAIN ANALYZE`:** An independent tester (a model) of the operator's tools found that `EXPLAIN ANALYZE COPY t FROM 'a.json'` keeps the escapes, because `JsonInputs` needs `COPY` as the first token. No fix was tried: with the staging table, the profile would describe an `INSERT` instead.
-- **Reverted attempt:** Inferring the meaning of `""` in a first pass, which [dropped a row and misread other files](bug-sql-copy-misreads-csv.md). The same change ran the statements of a JSON import separately, and read each nested `BLOB` as text before a cast. No defect was found in those parts, but they shared its code and were reverted with it.
-- **Test:** In `SqlAndImportIT`, `importsEmptyValuesOfAnExportedDatabase` covers the fix. `keepsBytesThroughTextFiles`, `keepsNestedBytesThroughJson`, `keepsAnEmptyStringThroughReadCsv` and `unescapesJsonBytesInExplainAnalyze` are the expected failures.
+- **Fix of `IMPORT DATABASE` of JSON:** The command runs `schema.sql` and `load.sql` itself, in one transaction, so that `JsonInputs` sees each `COPY`.
+- **Fix of nested bytes:** An independent tester (a model) of the fixes to SQL found that `COPY FROM` JSON into a `BLOB[]`, or a `STRUCT` with a `BLOB`, turned the bytes 41 00 FF into the text `A\x00\xFF`. Each `BLOB` of a type is now read as text and then cast, also in `read_json`. If one string of a nested value is no `BLOB` literal, which no export writes, all its strings keep their bytes.
+- **Fix of `EXPLAIN ANALYZE`:** An independent tester (a model) of the operator's tools found that `EXPLAIN ANALYZE COPY t FROM 'a.json'` kept the escapes, because `JsonInputs` needed `COPY` as the first token. It now skips that prefix.
+- **Still open:** `COPY FROM` a CSV file, `read_csv` and `FROM 'FILE.csv'` read `""` as null; pass that option, or use Parquet. Adding it always would refuse files that quote every field, so a fix needs the inference that `import` has.
+- **Reverted attempt:** Inferring the meaning of `""` in a first pass, which [dropped a row and misread other files](bug-sql-copy-misreads-csv.md). The first version of the JSON fixes was reverted with it. That version also failed on fixed-size arrays, and its import was not atomic.
+- **Test:** In `SqlAndImportIT`, `importsEmptyValuesOfAnExportedDatabase` covers the first fix. `keepsBytesThroughAJsonDatabaseExport`, `keepsNestedBytesThroughJson`, `unescapesNestedBytesInReadJson` and `unescapesJsonBytesInExplainAnalyze` fail without the JSON fixes. `rollsBackAJsonDatabaseImport` checks that the import stays atomic. `keepsBytesThroughCsv` and `keepsAnEmptyStringThroughReadCsv` are the expected failures.
+- **Cost:** These statements store the rows of a JSON file twice if the table has bytes. The profile of `EXPLAIN ANALYZE` then describes the `INSERT` from the temporary table, without the reading of the file.

@@ -10,13 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Unescapes the bytes that {@link TextExports} writes to JSON. DuckDB's JSON reader, unlike its CSV
  * reader and its cast, copies a string into a BLOB as it is.
  */
 final class JsonInputs {
-  private static final String JSON_FORMAT = "json|jsonl|ndjson";
+  static final String JSON_FORMAT = "json|jsonl|ndjson";
   private static final String STAGING_TABLE = "temp.main._lodestar_json_rows";
 
   private final EmbeddedDatabase database;
@@ -28,10 +29,27 @@ final class JsonInputs {
 
   /** Reads the file of a COPY into a staging table, which {@link #finishStatement} drops. */
   SqlText prepareStatement(SqlText statement) throws SQLException {
-    int fromIndex = statement.findOuterToken("FROM");
-    return statement.getToken(0).isAnyOf("COPY") && fromIndex > 1
-        ? stageCopy(statement, fromIndex)
-        : rewriteScans(statement);
+    int startIndex = countAnalyzeTokens(statement);
+    int fromIndex = statement.findOuterToken("FROM") - startIndex;
+    if (!statement.getToken(startIndex).isAnyOf("COPY") || fromIndex <= 1) {
+      return rewriteScans(statement);
+    }
+    SqlText load = stageCopy(statement.withTokens(startIndex, Map.of()), fromIndex);
+    return hasStagingTable
+        ? SqlText.splitScript(statement.getText(0, startIndex) + " " + load.text()).getFirst()
+        : statement;
+  }
+
+  /** Returns the token count of a leading EXPLAIN ANALYZE, which runs its statement, or else 0. */
+  private static int countAnalyzeTokens(SqlText statement) {
+    if (!statement.getToken(0).isAnyOf("EXPLAIN")) {
+      return 0;
+    }
+    int tokenCount = statement.getToken(1).isAnyOf("(") ? statement.findClosingToken(1) + 1 : 2;
+    return IntStream.range(1, tokenCount)
+            .anyMatch(index -> statement.getToken(index).isAnyOf("ANALYZE", "ANALYSE"))
+        ? tokenCount
+        : 0;
   }
 
   void finishStatement() throws SQLException {
@@ -49,6 +67,7 @@ final class JsonInputs {
       return copy;
     }
     var names = new StringJoiner(", ");
+    var stagedColumns = new StringJoiner(", ");
     var values = new StringJoiner(", ");
     boolean hasBytes = false;
     try (PreparedStatement prepared =
@@ -58,10 +77,12 @@ final class JsonInputs {
         String name = CsvScans.quoteName(columns.getColumnLabel(number));
         // COPY skips generated columns.
         if (canPrepare("INSERT INTO %s (%s) VALUES (NULL)".formatted(table, name))) {
-          boolean isBytes = columns.getColumnTypeName(number).equals("BLOB");
-          hasBytes |= isBytes;
+          String type = columns.getColumnTypeName(number);
+          String textType = replaceBytesType(type);
+          hasBytes |= textType != null;
           names.add(name);
-          values.add(isBytes ? formatUnescaping(name) : name);
+          stagedColumns.add(textType == null ? name : "NULL::%s AS %s".formatted(textType, name));
+          values.add(textType == null ? name : formatUnescaping(name, type));
         }
       }
     } catch (SQLException _) {
@@ -72,7 +93,8 @@ final class JsonInputs {
       return copy;
     }
     database.execute(
-        "CREATE TEMP TABLE %s AS SELECT %s FROM %s LIMIT 0".formatted(STAGING_TABLE, names, table));
+        "CREATE TEMP TABLE %s AS SELECT %s FROM %s LIMIT 0"
+            .formatted(STAGING_TABLE, stagedColumns, table));
     hasStagingTable = true;
     database.execute("COPY " + STAGING_TABLE + " " + copy.getText(fromIndex, copy.tokens().size()));
     return SqlText.splitScript(
@@ -135,16 +157,23 @@ final class JsonInputs {
         continue;
       }
       int closingIndex = statement.findClosingToken(index + 1);
+      if (statement.getToken(closingIndex + 1).isAnyOf("WITH")) {
+        continue;
+      }
       var values = new StringJoiner(", ");
       for (int typeIndex = index + 2; typeIndex < closingIndex; typeIndex++) {
-        if (statement.getToken(typeIndex).getContent().matches("(?i)BLOB|BYTEA|(VAR)?BINARY")
+        String type = statement.getToken(typeIndex).getContent();
+        String textType = replaceBytesType(type);
+        if (textType != null
             && statement.getToken(typeIndex - 1).isAnyOf(":")
+            && !statement.getToken(typeIndex - 2).isAnyOf(":")
             && statement.getToken(typeIndex + 1).isAnyOf(",", "}")) {
           String name = CsvScans.quoteName(statement.getToken(typeIndex - 2).getContent());
-          values.add(formatUnescaping(name) + " AS " + name);
+          values.add(formatUnescaping(name, type) + " AS " + name);
+          replacements.put(typeIndex, SqlText.quoteString(textType));
         }
       }
-      if (values.length() > 0 && !statement.getToken(closingIndex + 1).isAnyOf("WITH")) {
+      if (values.length() > 0) {
         replacements.put(
             index, "(SELECT * REPLACE (%s) FROM %s".formatted(values, function.text()));
         replacements.put(closingIndex, "))");
@@ -153,9 +182,29 @@ final class JsonInputs {
     return statement.withTokens(0, replacements);
   }
 
-  /** Text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. */
-  private static String formatUnescaping(String column) {
-    return "coalesce(TRY_CAST(decode(%1$s) AS BLOB), %1$s)".formatted(column);
+  /** Returns {@code type} with VARCHAR for each BLOB in it, or null if it has none. */
+  private static @Nullable String replaceBytesType(String type) {
+    for (SqlText text : SqlText.splitScript(type)) {
+      Map<Integer, String> replacements = new HashMap<>();
+      for (int index = 0; index < text.tokens().size(); index++) {
+        // The name of a field is followed by a word.
+        if (text.getToken(index).isAnyOf("BLOB", "BYTEA", "BINARY", "VARBINARY")
+            && text.getToken(index + 1).isAnyOf("", ",", ")", "[")) {
+          replacements.put(index, LiteralCasts.TEXT_TYPE);
+        }
+      }
+      if (!replacements.isEmpty()) {
+        return text.replaceTokens(0, replacements);
+      }
+    }
+    return null;
+  }
+
+  /** A value with text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. */
+  private static String formatUnescaping(String column, String type) {
+    // coalesce does not support a fixed-size array, unless it is in a list.
+    return "coalesce(TRY([CAST(%1$s AS %2$s)]), [CAST(to_json(%1$s) AS %2$s)])[1]"
+        .formatted(column, type);
   }
 
   private boolean canPrepare(String sql) {

@@ -88,6 +88,10 @@ public final class SqlCommand implements Callable<Integer> {
             .anyMatch(statement -> !QuotedLiterals.findCandidates(statement).isEmpty());
     boolean hasDefinedPipe = false;
     for (int index = 0; index < statements.size(); index++) {
+      if (statements.get(index).getToken(0).isAnyOf("IMPORT")
+          && DatabaseExports.importJson(database, jsonInputs, statements.get(index))) {
+        continue;
+      }
       SqlText statement = preparedQueries.expandStatement(statements.get(index));
       SqlText exactStatement = statement;
       if (checksLiterals && !hasDefinedPipe && !statement.getToken(0).isAnyOf("PREPARE")) {
@@ -128,7 +132,7 @@ public final class SqlCommand implements Callable<Integer> {
     for (int index = 0; index < statement.tokens().size(); index++) {
       if (statement.isPipeInput(index)) {
         Path copy = database.copyPipe(Path.of(statement.getToken(index).getContent()));
-        copies.put(index, "'" + EmbeddedDatabase.escapePath(copy).replace("'", "''") + "'");
+        copies.put(index, SqlText.quoteString(EmbeddedDatabase.escapePath(copy)));
       }
     }
     return statement.withTokens(0, copies);
@@ -156,7 +160,7 @@ public final class SqlCommand implements Callable<Integer> {
       String sql,
       boolean isAnalyzable)
       throws SQLException {
-    String select = "FROM query('" + sql.replace("'", "''") + "')";
+    String select = "FROM query(" + SqlText.quoteString(sql) + ")";
     List<String> names = isAnalyzable ? findColumnNames(database, select) : null;
     try (Statement statement = database.getConnection().createStatement()) {
       if (names != null) {

@@ -214,6 +214,10 @@ record SqlText(String text, List<Token> tokens) {
     return script.length();
   }
 
+  static String quoteString(String content) {
+    return "'" + content.replace("'", "''") + "'";
+  }
+
   static boolean isPipe(String path) {
     var file = new File(path);
     return file.exists() && !file.isFile() && !file.isDirectory();

@@ -600,16 +600,44 @@ class SqlAndImportIT {
         .isEqualTo(runQuery(BYTE_ROWS + " ORDER BY id").out());
   }
 
-  @ParameterizedTest
-  @ExpectedFailure(
-      bug = "sql-text-round-trip-changes-values",
-      symptom = "changed rows: .4.|changed rows: .3.")
-  @ValueSource(
-      strings = {
+  @Test
+  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .4.")
+  void keepsBytesThroughCsv(@TempDir Path output) {
+    assertRoundTrip(
         "COPY saved TO '%1$s/saved.csv'; DELETE FROM saved; COPY saved FROM '%1$s/saved.csv'",
-        "EXPORT DATABASE '%1$s' (FORMAT json); DROP TABLE saved; IMPORT DATABASE '%1$s'"
-      })
-  void keepsBytesThroughTextFiles(String script, @TempDir Path output) {
+        output);
+  }
+
+  @Test
+  void keepsBytesThroughAJsonDatabaseExport(@TempDir Path output) {
+    assertRoundTrip(
+        "EXPORT DATABASE '%1$s' (FORMAT json); DROP TABLE saved; IMPORT DATABASE '%1$s'", output);
+  }
+
+  @Test
+  void rollsBackAJsonDatabaseImport(@TempDir Path output) throws IOException {
+    runQuery(
+        "CREATE TABLE saved AS %s; EXPORT DATABASE '%s' (FORMAT json)"
+            .formatted(BYTE_ROWS, output));
+    String attach = "ATTACH '%s' AS target; USE target; ".formatted(output.resolve("target.db"));
+    String importStatement = "IMPORT DATABASE '%s'".formatted(output);
+    String listTables = "SELECT table_name FROM duckdb_tables() WHERE database_name = 'target'";
+    assertThat(runQuery(attach + "BEGIN; " + importStatement + "; ROLLBACK; " + listTables).out())
+        .isEmpty();
+
+    Path json = output.resolve("saved.json");
+    String rows = Files.readString(json);
+    Files.writeString(json, "{\"id\": \"invalid\"}");
+    assertThat(runCommand("sql", attach + importStatement).expectExitCode(2).err())
+        .contains("invalid");
+    assertThat(runQuery(attach + listTables).out()).isEmpty();
+
+    Files.writeString(json, rows);
+    runQuery(attach + importStatement);
+    assertThat(runQuery(attach + listTables).getField("table_name")).containsExactly("saved");
+  }
+
+  private static void assertRoundTrip(String script, Path output) {
     List<String> ids =
         runQuery(
                 "CREATE TABLE saved AS %1$s; %2$s; FROM saved EXCEPT %1$s"
@@ -619,8 +647,7 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .1.")
-  @ValueSource(strings = {"[code]", "{'code': code}"})
+  @ValueSource(strings = {"[code]", "{'code': code}", "MAP {code: [code]}", "[code]::BLOB[1]"})
   void keepsNestedBytesThroughJson(String expression, @TempDir Path output) {
     String script =
         """
@@ -633,6 +660,18 @@ class SqlAndImportIT {
             .formatted(expression, output.resolve("nested.json"));
     List<String> ids = runQuery(script).getField("id");
     assertThat(ids).withFailMessage("changed rows: %s", ids).isEmpty();
+  }
+
+  @Test
+  void unescapesNestedBytesInReadJson() throws IOException {
+    Path json =
+        Files.writeString(
+            directory.resolve("lists.json"), "{\"codes\": [\"A\\\\x00\"], \"raw\": \"é\"}");
+    CliRun run =
+        runQuery(
+            "SELECT hex(codes[1] || raw) AS bytes FROM read_json('%s', columns = {codes: 'BLOB[]', raw: 'BLOB'})"
+                .formatted(json));
+    assertThat(run.getField("bytes")).containsExactly("4100C3A9");
   }
 
   @Test
@@ -653,11 +692,10 @@ class SqlAndImportIT {
         .containsExactly("4100FF");
   }
 
-  @Test
-  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "5C7830305C78")
-  void unescapesJsonBytesInExplainAnalyze() {
-    assertThat(copyBytesThroughJson("EXPLAIN ANALYZE COPY saved FROM '%1$s'"))
-        .containsExactly("4100FF");
+  @ParameterizedTest
+  @ValueSource(strings = {"EXPLAIN ANALYZE", "EXPLAIN (FORMAT json, ANALYZE)"})
+  void unescapesJsonBytesInExplainAnalyze(String prefix) {
+    assertThat(copyBytesThroughJson(prefix + " COPY saved FROM '%1$s'")).containsExactly("4100FF");
   }
 
   /** Returns the hexadecimal values that {@code copyStatement} loads from the path {@code %1$s}. */
