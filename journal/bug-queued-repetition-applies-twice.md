@@ -16,6 +16,6 @@ Counting every pause until the socket is seen empty was rejected: a deep pipelin
 **Tests.** Both cases of `HttpRepetitionIT.repetitionBehindSlowRequestDoesNotApplyTwice` fail without the fix; `ReadPausesTest` covers the arithmetic. The tester's script passes with both triggers.
 Pipelines of 8 and 150 requests with `session.timeout=5s` applied all of 11,462 new keys.
 
-**Cost.** One system call per read that fills its buffer. A new key that is pipelined behind requests that take over half the margin can get an [unknown outcome](bug-restart-makes-new-keys-unknown.md).
+**Cost.** One system call per read that fills its buffer. A new key that is pipelined behind requests that take over half the margin can get an [unknown outcome](bug-restart-makes-new-keys-unknown.md). On a deep pipeline, so can [keys that are sent minutes later](bug-slow-request-refuses-later-pipelined-keys.md).
 
 **Limit.** The time that a repetition spends in its client's send buffer behind fast requests is not counted, like any that the [network holds it back](bug-unreached-repetition-applies-twice.md).
