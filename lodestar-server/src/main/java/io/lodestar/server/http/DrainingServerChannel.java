@@ -1,17 +1,11 @@
 package io.lodestar.server.http;
 
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Accepts the connections in the kernel's queue just before it closes, which would reset them. */
 final class DrainingServerChannel extends NioServerSocketChannel {
-  DrainingServerChannel(Duration clientTimeout) {
-    // A quiet stream never fills its send buffer, so no write would time out for a lost client.
-    NativeSocketOptions.setUserTimeout(javaChannel(), clientTimeout);
-  }
-
   @Override
   protected void doClose() throws Exception {
     List<Object> accepted = new ArrayList<>();

@@ -150,7 +150,10 @@ public final class HttpCall {
     output.flush();
   }
 
-  /** Declares that the response never ends, so that a stopping node does not wait for it. */
+  /**
+   * Declares that the response never ends, so that a stopping node does not wait for it, and a
+   * client that acknowledges nothing is disconnected.
+   */
   public void markEndless() {
     exchange.markEndless();
   }

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -99,6 +100,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   void releaseResponseBytes() {
     limiter.releaseResponseBytes(responseBytes);
     responseBytes = 0;
+  }
+
+  /** See {@link NativeSocketOptions#setUserTimeout}. It applies before any later write. */
+  void setUserTimeoutEnabled(boolean isEnabled) {
+    Duration userTimeout = isEnabled ? timeout : Duration.ZERO;
+    try {
+      // Only the event loop closes the descriptor, whose number another socket could then reuse.
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                if (channel.isOpen()) {
+                  NativeSocketOptions.setUserTimeout(getSocketChannel(), userTimeout);
+                }
+              });
+    } catch (RejectedExecutionException _) {
+      // The event loop has terminated, and has closed the channel.
+    }
   }
 
   SSLSession getTlsSession() {
@@ -238,9 +257,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     }
   }
 
+  private SocketChannel getSocketChannel() {
+    return (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch();
+  }
+
   private void recordRead(int byteCount, boolean isShort) throws IOException {
-    var socket = (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch();
-    int unreadByteCount = isShort ? 0 : socket.socket().getInputStream().available();
+    int unreadByteCount = isShort ? 0 : getSocketChannel().socket().getInputStream().available();
     inputLock.lock();
     try {
       pauses.recordRead(byteCount, unreadByteCount);

@@ -49,6 +49,7 @@ final class HttpExchange implements AutoCloseable {
   private boolean responseStarted;
   private boolean responseEnded;
   private boolean keepsAlive;
+  private boolean isEndless;
 
   private HttpExchange(HttpConnection connection, HttpRequest request, RequestDrainer drainer) {
     this.drainer = drainer;
@@ -77,12 +78,19 @@ final class HttpExchange implements AutoCloseable {
 
   void markEndless() {
     drainer.removeExchange(this);
+    isEndless = true;
+    // A quiet stream never fills its send buffer, so no write would time out for a lost client.
+    connection.setUserTimeoutEnabled(true);
   }
 
   @Override
   public void close() {
     connection.releaseResponseBytes();
     drainer.removeExchange(this);
+    if (isEndless) {
+      // The connection of a refused stream can carry further requests.
+      connection.setUserTimeoutEnabled(false);
+    }
   }
 
   /**

@@ -82,8 +82,7 @@ final class HttpListener implements AutoCloseable {
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loops)
-            .channelFactory(
-                (ChannelFactory<ServerChannel>) () -> new DrainingServerChannel(clientTimeout))
+            .channelFactory((ChannelFactory<ServerChannel>) DrainingServerChannel::new)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             // A client may close its output after the request, and still read the response.
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

@@ -17,15 +17,16 @@ final class NativeSocketOptions {
   private NativeSocketOptions() {}
 
   /**
-   * Closes each connection that {@code listener} accepts once its peer has acknowledged no sent
-   * byte for {@code timeout}. The kernel's default is about 15 minutes.
+   * Closes {@code channel} once its peer has acknowledged no sent byte, or has kept its receive
+   * window closed, for {@code timeout}. Zero selects the kernel's default of about 15 minutes,
+   * which allows a closed window.
    */
-  static void setUserTimeout(NetworkChannel listener, Duration timeout) {
+  static void setUserTimeout(NetworkChannel channel, Duration timeout) {
     if (!Epoll.isAvailable()) {
       return;
     }
     try {
-      setOption(listener, IPPROTO_TCP, TCP_USER_TIMEOUT, Math.toIntExact(timeout.toMillis()));
+      setOption(channel, IPPROTO_TCP, TCP_USER_TIMEOUT, Math.toIntExact(timeout.toMillis()));
     } catch (IOException | ReflectiveOperationException e) {
       LOG.warn("Cannot set TCP_USER_TIMEOUT, so lost HTTP clients are disconnected later", e);
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.StandardProtocolFamily;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class LostClientTest {
@@ -45,8 +48,40 @@ class LostClientTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finiteResponseSurvivesClosedReceiveWindow(boolean followsRefusedStream) throws Exception {
+    var clientTimeout = Duration.ofSeconds(5);
+    // It exceeds the client's receive buffer, and fits the server's send buffer.
+    String body = "x".repeat(20_000);
+    try (var endpoint =
+            new HttpEndpoint(
+                new Address("127.0.0.1", 0), TransportConfig.DEFAULT, clientTimeout, 32);
+        var client = new Socket()) {
+      endpoint.addHandler("/finite", call -> call.sendText(200, body));
+      endpoint.addHandler(
+          "/refused",
+          call -> {
+            call.markEndless();
+            call.sendText(503, "no free slot");
+          });
+      endpoint.markStarted();
+      String requests =
+          (followsRefusedStream ? "GET /refused HTTP/1.1\r\n\r\n" : "")
+              + "GET /finite HTTP/1.1\r\n\r\n";
+      client.setReceiveBufferSize(4096);
+      client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
+      client.getOutputStream().write(requests.getBytes(UTF_8));
+
+      Thread.sleep(clientTimeout.multipliedBy(2));
+
+      assertThat(client.getInputStream().readAllBytes()).asString(UTF_8).endsWith(body);
+    }
+  }
+
   /** The lines are too few to fill the send buffer, so no write blocks. */
   private static void streamLines(HttpCall call, CompletableFuture<IOException> failure) {
+    call.markEndless();
     try {
       OutputStream body = call.openStream(200, "text/plain");
       while (true) {
