@@ -92,12 +92,14 @@ final class WalRecovery {
     boolean isBehind =
         required != null
             && (segments.isEmpty() || segments.getLast().getEndPosition() < required.position());
+    boolean isConfirmed = state != null && isConfirmedBy(state);
     boolean hasLostData =
         !isIntact
             || isBehind
+            // A confirmed WAL without an id is the result of a rollback.
+            || (isUpgrade && !isConfirmed && witness.hasClientWriteSinceUpgrade())
             || (walId != null && end != null && witness.lacksClientWrite(walId, end));
-    long provenStartId =
-        !hasLostData && state != null && isConfirmedBy(state) ? state.startId() : 0;
+    long provenStartId = !hasLostData && state != null && isConfirmed ? state.startId() : 0;
     if (hasLostData) {
       witness.recordDataLoss();
     } else if (provenStartId == 0) {
@@ -108,6 +110,9 @@ final class WalRecovery {
     var newId =
         new WalId.Value(
             isReplacement || walId == null ? startId : walId.id(), witness.getPathHash());
+    if (isUpgrade && !hasLostData) {
+      witness.markUpgraded(newId);
+    }
     if (!newId.equals(walId)) {
       walId = files.getWalId().replaceId(newId);
     }

@@ -61,6 +61,9 @@ public final class Witness {
   /** The end of the last client's write that any copy of the WAL has synced, at any path. */
   private @Nullable Witness lastClientWrite;
 
+  /** Until the first client's write, the record of {@link #hasClientWriteSinceUpgrade}. */
+  private @Nullable Witness writeSinceUpgrade;
+
   private volatile long appendedClientWritePosition;
   private long witnessedClientWritePosition;
   private volatile @Nullable ParticipationList participation;
@@ -312,6 +315,28 @@ public final class Witness {
     }
   }
 
+  /** Makes the client's writes of {@code walId} count for {@link #hasClientWriteSinceUpgrade}. */
+  synchronized void markUpgraded(WalId.Value walId) throws IOException {
+    Witness mark = findUpgradeMark(walId);
+    if (mark != null) {
+      mark.write(new State(walId.id(), 0));
+      mark.close();
+    }
+  }
+
+  /** Returns whether an upgraded WAL has synced a client's write, which one without an id lacks. */
+  synchronized boolean hasClientWriteSinceUpgrade() throws IOException {
+    return readRecord(findWriteSinceUpgradeRecord()) != null;
+  }
+
+  private @Nullable Witness findUpgradeMark(WalId.@Nullable Value walId) {
+    return walId == null ? null : findOwnerRecord("%016x-upgraded".formatted(walId.id()));
+  }
+
+  private @Nullable Witness findWriteSinceUpgradeRecord() {
+    return findOwnerRecord("upgraded-writes");
+  }
+
   /** Returns the id of the last {@link #recordUpgrade} since the boot, or null. */
   synchronized WalId.@Nullable Value readUpgradedId() throws IOException {
     State state = readRecord(findUpgradeRecord());
@@ -339,6 +364,8 @@ public final class Witness {
       throws IOException {
     copyById = findCopyById(walId);
     lastClientWrite = findClientWriteRecord(walId);
+    writeSinceUpgrade =
+        readRecord(findUpgradeMark(walId)) == null ? null : findWriteSinceUpgradeRecord();
     if (walId == null || copyById == null || ownerFile == null) {
       return Set.of();
     }
@@ -390,6 +417,11 @@ public final class Witness {
     if (lastClientWrite != null && clientWritePosition > witnessedClientWritePosition) {
       lastClientWrite.write(new State(state.startId(), clientWritePosition));
       witnessedClientWritePosition = clientWritePosition;
+      if (writeSinceUpgrade != null) {
+        writeSinceUpgrade.write(new State(state.startId(), clientWritePosition));
+        writeSinceUpgrade.close();
+        writeSinceUpgrade = null;
+      }
     }
     if (disabled || revoked) {
       return;

@@ -178,6 +178,56 @@ class WitnessTest {
     assertThat(fixture.wal.hasLostData()).as("the original has lost data").isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, /shm/moved, /shm/third",
+    "true, /shm/data, /shm/third",
+    "true, /shm/moved, /shm/data"
+  })
+  void backupFromBeforeUnprovenUpgradeHasLostData(
+      boolean rebootsFirst, String upgradedPath, String restoredPath) throws IOException {
+    deleteWalId();
+    MemoryDisk backup = fixture.disk.copy();
+    if (rebootsFirst) {
+      fixture.witnessDisk = new MemoryDisk();
+    }
+    openAtPath(upgradedPath);
+    markCurrent(fixture);
+    MemoryDisk upgraded = fixture.disk;
+    fixture.disk = backup.copy();
+    openAtPath("/shm/trial");
+    assertThat(fixture.wal.hasLostData()).as("the loss before the write").isFalse();
+    fixture.disk = upgraded;
+    openAtPath(upgradedPath);
+    markCurrent(fixture);
+    syncClientWrite();
+
+    fixture.disk = backup;
+    openAtPath(restoredPath);
+    assertThat(fixture.wal.hasLostData()).as("the backup has lost data").isTrue();
+
+    fixture.disk = upgraded;
+    openAtPath(upgradedPath);
+    assertThat(fixture.wal.hasLostData()).as("the upgraded WAL has lost data").isFalse();
+  }
+
+  @Test
+  void secondUpgradeIsProvenAfterClientWriteAndRollback() throws IOException {
+    deleteWalId();
+    MemoryDisk backup = fixture.disk.copy();
+    openAsNode(fixture, CLUSTER_ID, 1);
+    syncClientWrite();
+    fixture.disk = backup;
+    fixture.open();
+    markCurrent(fixture);
+    deleteWalId();
+
+    for (int start = 0; start < 2; start++) {
+      openAsNode(fixture, CLUSTER_ID, 1);
+      assertThat(fixture.wal.isCurrent()).isTrue();
+    }
+  }
+
   @Test
   void trialUpgradesOfCopiesLeaveTheOriginalUsable() throws IOException {
     deleteWalId();
