@@ -31,10 +31,13 @@ final class DivergenceSearch {
     this.history = history;
     this.isCancelled = isCancelled;
     this.callback = callback;
-    endOffset =
-        Math.min(
-            changelog.getHistoryGuard().getServedEndOffset(),
-            Math.min(history.offset(), history.commonEndOffset()));
+    // After a restart, served changes look like a deposed leader's tail. Such a tail normally
+    // precedes its successor's changes, so a log that ends after history counts as served.
+    long servedEndOffset =
+        changelog.getLastTimestampMicros() > history.timestampMicros()
+            ? changelog.getEndOffset()
+            : changelog.getHistoryGuard().getServedEndOffset();
+    endOffset = Math.min(servedEndOffset, Math.min(history.offset(), history.commonEndOffset()));
   }
 
   void start() {

@@ -10,9 +10,11 @@ import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DiskRpcs.NodeReference;
 import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -24,8 +26,10 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -195,20 +199,7 @@ class LogBehindHistoryScenarioTest {
   @ValueSource(ints = {2, 8})
   void epochStartsAtDivergenceThatPrecedesTheLastChangeOfHistory(int writeCount) {
     Scenario scenario = createScenario(3);
-    scenario.workload.discardClients();
-    List<MemoryDisk> backups = copyDisks(scenario.cluster);
-    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
-    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
-    for (int count = 0; count < writeCount; count++) {
-      scenario.await(addClient(scenario).write(Scenario.addStock(100)));
-    }
-    List<MemoryDisk> divergedDisks = copyDisks(scenario.cluster);
-    restoreDisks(scenario, backups);
-    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
-    scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    tierWritesAndRestoreDisks(scenario, divergedDisks);
-    scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    scenario.waitForStatusText(WARNING);
+    long divergenceOffset = divergeBeforeLastChangeOfHistory(scenario, writeCount);
 
     acceptLoss(scenario);
     scenario.await(addClient(scenario).write(Scenario.addStock(1)));
@@ -227,6 +218,68 @@ class LogBehindHistoryScenarioTest {
     scenario.await(addClient(scenario).write(Scenario.addStock(1)));
 
     assertEpochStart(scenario, discardedOffset);
+  }
+
+  @Test
+  void restartedSurvivorStartsItsEpochAtTheDivergence() {
+    Scenario scenario = createScenario(3);
+    long discardedOffset = divergeDuringBlobOutage(scenario);
+    SimulatedNode survivor = scenario.awaitLeader();
+    survivor.kill();
+
+    recoverFromSurvivor(scenario, survivor);
+
+    assertEpochStart(scenario, discardedOffset);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restarted-survivor-accepts-diverged-position",
+      symptom = "the change after a discarded one.*expected: null")
+  void restartedSurvivorRefusesPositionAfterChangeThatPrecedesHistory() {
+    Scenario scenario = createScenario(3);
+    long divergenceOffset = divergeBeforeLastChangeOfHistory(scenario, 2);
+    SimulatedNode survivor = scenario.awaitLeader();
+    survivor.kill();
+
+    recoverFromSurvivor(scenario, survivor);
+
+    assertThat(readChange(scenario, divergenceOffset + 1))
+        .as("the change after a discarded one")
+        .isNull();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "drain-stalls-writes-during-blob-outage",
+      symptom = "the longest write during the drain.*to be less than")
+  void drainDelaysNoWriteDuringBlobOutageAfterControllerRestart() {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of("tiering.interval", "60s"));
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 1));
+    scenario.stopLoad();
+    SimulatedNode drained = scenario.awaitLeader();
+    cluster.addNode();
+    cluster.awaitHealthy();
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    SimulatedNode controller = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    controller.kill();
+    controller.start();
+    scenario.runMillis(10_000);
+    scenario.measureWrite();
+
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false, Long.MAX_VALUE);
+    scenario.await(
+        getContext(scenario.workload.getAdminClient()).call(AdminRpcs.DRAIN_NODE, drain));
+    List<Duration> latencies = new ArrayList<>();
+    while (drained.hasIndex(scenario.groupId)) {
+      assertThat(latencies).as("the writes before the replica moves").hasSizeLessThan(2000);
+      latencies.add(scenario.measureWrite());
+      scenario.runMillis(10);
+    }
+
+    assertThat(Collections.max(latencies))
+        .as("the longest write during the drain")
+        .isLessThan(Duration.ofMillis(250));
   }
 
   @Test
@@ -342,6 +395,25 @@ class LogBehindHistoryScenarioTest {
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.waitForStatusText(WARNING);
     return write.offset();
+  }
+
+  /** Returns the first offset at which the log differs, once the conflict is reported. */
+  private static long divergeBeforeLastChangeOfHistory(Scenario scenario, int writeCount) {
+    scenario.workload.discardClients();
+    List<MemoryDisk> backups = copyDisks(scenario.cluster);
+    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    for (int count = 0; count < writeCount; count++) {
+      scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    }
+    List<MemoryDisk> divergedDisks = copyDisks(scenario.cluster);
+    restoreDisks(scenario, backups);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    tierWritesAndRestoreDisks(scenario, divergedDisks);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.waitForStatusText(WARNING);
+    return divergenceOffset;
   }
 
   /** Declares all other nodes lost, starts {@code survivor}, and waits for a write. */

@@ -9,6 +9,7 @@ import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
@@ -18,12 +19,13 @@ import io.lodestar.testkit.simulation.cluster.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sole node returns to its disk after a copy of it has run. */
+/** A node returns to its disk after a copy of it has run. */
 class TrialCopyScenarioTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 1, Map.of());
@@ -97,6 +99,40 @@ class TrialCopyScenarioTest {
     startNode(original);
 
     workload.verify();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "read-only-trial-marks-originals-as-lost",
+      symptom = "the bucket's leader on the originals.*to contain a value")
+  void originalsServeAfterCopiedFollowersCatchUp() {
+    var replicated = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    var scenario = new Scenario(replicated, Workload.createOnHealthyCluster(replicated, 1, 3));
+    scenario.stopLoad();
+    SimulatedNode leader = scenario.awaitLeader();
+    scenario.listFollowers().forEach(SimulatedNode::kill);
+    var unused = scenario.client.write(Scenario.addStock(1));
+    scenario.runMillis(200);
+    leader.kill();
+    scenario.workload.discardClients();
+    List<SimulatedNode> nodes = replicated.getNodes();
+    List<MemoryDisk> originals = nodes.stream().map(member -> member.getDisk().copy()).toList();
+    for (SimulatedNode member : nodes) {
+      member.setMountPoint("trial");
+      member.start();
+    }
+    replicated.awaitHealthy();
+
+    for (SimulatedNode member : nodes) {
+      member.replaceDisk(originals.get(nodes.indexOf(member)));
+      member.setMountPoint("");
+    }
+    nodes.forEach(SimulatedNode::start);
+    scenario.runMillis(30_000);
+
+    assertThat(replicated.findLeader(scenario.groupId))
+        .as("the bucket's leader on the originals")
+        .isPresent();
   }
 
   private MemoryDisk runTrial() {
