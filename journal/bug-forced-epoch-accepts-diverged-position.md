@@ -10,3 +10,4 @@ Status: fixed.
 - **Limits, by reading:** If history's file is unreadable, only a change that is later than history's last one counts as different. The search starts with the hot log. A restarted survivor [can take served changes for unserved](bug-restarted-survivor-accepts-diverged-position.md). A read that uses only history, or the return of the newer disks, starts no epoch and refuses no position; that is part of [restored-disks-lose-writes](bug-restored-disks-lose-writes.md). Epochs that earlier builds have started keep their starts.
 - **Tests:** In `LogBehindHistoryScenarioTest`, `positionAfterADiscardedChangeIsRefused`, `conflictingBucketStreamsNoChangeThatHistoryLacks`, `epochStartsAtDivergenceThatPrecedesTheLastChangeOfHistory` and `declaredLossStartsItsEpochAtTheDivergenceOfServedChanges` were seen to fail without the fix. `uncommittedChangeOfASurvivorRefusesNoPositionOfHistory` guards the valid positions.
 - **Cost:** Beyond a divergence, the readers of the newer disks fail too, since their positions look the same. During a conflict, a restore of the table needs `--tiered-only`. A leader whose log ends below history reads one change from the blob store before its epoch, and one more per bisection step if it has diverged. The epoch record has an optional last field, and `history.fenceBucket` one more number in its request and one in its answer.
+- **Checked later:** A tester saw a restore of a dropped, conflicting table outlast `--timeout 10s`. It is the wait for the drop's tiering: on real processes it failed after 301 s and named `--tiered-only`, which then restored the table.
