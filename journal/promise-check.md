@@ -216,4 +216,5 @@ That held in all seven runs, and in two more on `19a832c`. Seven were killed dur
 ## A run without an acknowledged creation
 
 On an overloaded machine, `PromiseCheckIT` once failed with no violation: all twelve creations of the reused name had timed out after 2 s or were refused during the faults, and the test requires one that applied.
-The recorder now makes such a creation after the faults if none was acknowledged, and its failure is a violation. The faults, timeouts and assertions are unchanged.
+The recorder now makes such a creation under load before the first fault, where it could always fall, and its failure is a violation. The faults, timeouts and assertions are unchanged.
+A first version made it after the faults. A reviewer (a model) found that weaker, since no load or fault then reached the table.

@@ -351,7 +351,8 @@ class HistoryLifecycleTest {
             name ->
                 reachable.contains(name)
                     || ObjectNames.parseStamp(name) == sequence
-                    || (name.endsWith(".avro")
+                    || (table.getHead().changelogTable().isNeededByStreams(name)
+                        && name.endsWith(".avro")
                         && ObjectNames.parseStamp(name) >= lastAppendSequence));
   }
 

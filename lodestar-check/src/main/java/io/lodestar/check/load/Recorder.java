@@ -166,6 +166,7 @@ public final class Recorder implements AutoCloseable {
     startLoop("new table", 2000, tableProbe::probeNextTable);
     startLoop("cli buckets", 8000, history::sampleWithCommand);
     startLoop("retention", 500, retentionProbe::writeAndSample);
+    retryUntilRecovered("first creation", reusedNameAdmin::ensureCreationApplied);
     startLoop("reused name admin", 500, reusedNameAdmin::makeNextCall);
     reusedNameClients.forEach(user -> startLoop("reused name", 400, user::useTable));
     reusedNameClients.forEach(user -> startLoop("reused name", 400, user::writeOverHttp));
@@ -193,7 +194,6 @@ public final class Recorder implements AutoCloseable {
     loading = false;
     command.killFollower();
     loadThreads.forEach(Uninterruptibles::joinUninterruptibly);
-    retryUntilRecovered("final creation", reusedNameAdmin::ensureCreationApplied);
     retryUntilRecovered("final lookups", this::lookUpAllKeys);
     waitForHistory();
     if (expectsReadsByTime) {

@@ -85,7 +85,7 @@ final class ReusedNameAdmin implements AutoCloseable {
     recordCall(drawKind(), proxies.getLast().getAddress(), DELAYED_REQUEST_TIMEOUT);
   }
 
-  /** Frees the name and creates a table, unless a creation was acknowledged during the faults. */
+  /** Makes one acknowledged creation, since all of the random ones may time out. */
   void ensureCreationApplied() {
     while (!hasAppliedCreation) {
       CallKind kind = expectsTable ? CallKind.DROP : CallKind.CREATE;

@@ -104,7 +104,8 @@ public record BlobInspector(BlobStore blobs, TableInfo table) {
                   .allMatch(
                       name ->
                           reachable.contains(name)
-                              || (name.endsWith(".avro")
+                              || (changelog.isNeededByStreams(name)
+                                  && name.endsWith(".avro")
                                   && ObjectNames.parseStamp(name) >= lastAppendSequence));
         });
   }
