@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +86,59 @@ class SourceIT {
     }
   }
 
+  /** The filter selects one bucket, and a subtask becomes idle as soon as it has read its rows. */
+  @ParameterizedTest
+  @CsvSource({"1, TRUE", "5, store = 0"})
+  void idleSourceKeepsWindowsOpenIfSubtaskHasNoBucket(int bucketCount, String filter)
+      throws Exception {
+    String source = "orders" + ++testIndex;
+    String sink = "counts" + testIndex;
+    Table orders =
+        cluster.client.createTable(
+            TableSpec.of(
+                    source,
+                    Schema.parse("store INT, id INT, placed_at TIMESTAMP", "store", "id")
+                        .withBucketKey("store"))
+                .withBucketCount(bucketCount));
+    cluster.createTable(sink, "window_start TIMESTAMP, row_count BIGINT", "window_start");
+    try (var flink = new FlinkCluster(directory)) {
+      var settings = new HashMap<>(FlinkCluster.CHECKPOINTS);
+      settings.put("table.exec.source.idle-timeout", "1ms");
+      int rowCount = 0;
+      int windowCount = 0;
+      for (String parallelism : List.of("2", "3")) {
+        settings.put("parallelism.default", parallelism);
+        TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+        environment.executeSql(
+            """
+            CREATE TEMPORARY TABLE t (store INT, id INT, placed_at TIMESTAMP(3),
+              PRIMARY KEY (store, id) NOT ENFORCED, WATERMARK FOR placed_at AS placed_at)
+            WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')
+            """
+                .formatted(cluster.processes.getServers(), source));
+        environment.executeSql("CREATE TEMPORARY VIEW selected AS SELECT * FROM t WHERE " + filter);
+        var job =
+            submitJob(
+                environment,
+                """
+                INSERT INTO %s SELECT window_start, COUNT(*)
+                FROM TABLE(TUMBLE(TABLE selected, DESCRIPTOR(placed_at), INTERVAL '1' MINUTE))
+                GROUP BY window_start, window_end
+                """
+                    .formatted(sink));
+        for (int round = 0; round < 2; round++) {
+          windowCount++;
+          for (; rowCount < windowCount * ROWS_PER_WINDOW + ROWS_PER_WINDOW / 2; rowCount++) {
+            orders.upsertRow(createOrder(rowCount).withValue("store", 0));
+          }
+          flink.completeCheckpoint(job);
+          checkWindows(sink, windowCount);
+        }
+        settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+      }
+    }
+  }
+
   @Test
   void savepointWithFlinksWatermarkAssignerResumesWithPushdown() throws Exception {
     Table orders = cluster.createTable("timed", "id INT, placed_at TIMESTAMP", "id");
@@ -139,9 +195,13 @@ class SourceIT {
         .containsOnly((long) ROWS_PER_WINDOW);
   }
 
+  private static Row createOrder(int id) {
+    return Row.of("id", id)
+        .withValue("placed_at", Instant.parse("2027-01-01T00:00:00Z").plusSeconds(id));
+  }
+
   private static void writeOrders(Table orders, IntStream ids) {
-    Instant start = Instant.parse("2027-01-01T00:00:00Z");
-    ids.mapToObj(id -> Row.of("id", id).withValue("placed_at", start.plusSeconds(id)))
+    ids.mapToObj(SourceIT::createOrder)
         .map(row -> orders.writeAsync(Write.upsert(row)))
         .toList()
         .forEach(CompletableFuture::join);

@@ -89,7 +89,7 @@ final class BucketEnumerator
       unacknowledgedSubtasks.add(subtask);
       context.assignSplits(new SplitsAssignment<>(Map.of(subtask, splits)));
     }
-    // A subtask without buckets then finishes, and does not hold back watermarks.
+    // A subtask without buckets then finishes or becomes idle, and holds back no watermark.
     context.signalNoMoreSplits(subtask);
   }
 

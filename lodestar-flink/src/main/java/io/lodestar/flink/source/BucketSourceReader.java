@@ -40,11 +40,13 @@ final class BucketSourceReader
 
   static final class Emitter implements RecordEmitter<Element, RowData, SplitState> {
     private final @Nullable EventTimeWatermarks watermarks;
+    private final boolean followsChanges;
     private @Nullable ReaderOutput<RowData> mainOutput;
     private final CompletableFuture<RetractionRules> rules = new CompletableFuture<>();
 
     Emitter(@Nullable EventTimeWatermarks watermarks, boolean followsChanges) {
       this.watermarks = watermarks;
+      this.followsChanges = followsChanges;
       if (!followsChanges) {
         rules.complete(RetractionRules.NONE);
       }
@@ -114,6 +116,9 @@ final class BucketSourceReader
   private long nextMarkerMillis;
   private int pollCount;
 
+  /** Never completes. It is null unless this subtask is idle because it has no bucket. */
+  private @Nullable CompletableFuture<Void> idleAvailability;
+
   BucketSourceReader(
       Supplier<SplitReader<Element, BucketSplit>> fetchers,
       Emitter emitter,
@@ -139,17 +144,29 @@ final class BucketSourceReader
   /** Restored splits must not be read before the enumerator's rules have arrived. */
   @Override
   public CompletableFuture<Void> isAvailable() {
+    if (idleAvailability != null) {
+      return idleAvailability;
+    }
     return emitter.rules.isDone() ? super.isAvailable() : CompletableFuture.allOf(emitter.rules);
   }
 
   /** An idle reader is polled too, because its fetcher keeps delivering empty batches. */
   @Override
   public InputStatus pollNext(ReaderOutput<RowData> output) throws Exception {
-    if (!emitter.rules.isDone()) {
+    if (!emitter.rules.isDone() || idleAvailability != null) {
       return InputStatus.NOTHING_AVAILABLE;
     }
     emitter.mainOutput = output;
     InputStatus status = super.pollNext(output);
+    if (status == InputStatus.END_OF_INPUT
+        && emitter.followsChanges
+        && emitter.watermarks != null) {
+      // A finished subtask emits the maximum watermark, which takes effect once all others are
+      // idle.
+      output.markIdle();
+      idleAvailability = new CompletableFuture<>();
+      return InputStatus.NOTHING_AVAILABLE;
+    }
     if (emitsProgressMarkers
         && (status == InputStatus.NOTHING_AVAILABLE || ++pollCount % POLLS_PER_CLOCK_READ == 0)) {
       long nowMillis = clock.getAsLong();
