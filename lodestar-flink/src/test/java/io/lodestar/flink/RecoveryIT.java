@@ -315,11 +315,21 @@ class RecoveryIT {
     checkDeletesSale(job);
   }
 
-  /** The stream repeats an insert, as the replay after a checkpoint without alignment does. */
   @Test
   void unionDeletesReplayedRowWithAtLeastOnceCheckpoints() {
     var settings = new HashMap<>(CHECKPOINTS);
     settings.put("execution.checkpointing.mode", "AT_LEAST_ONCE");
+    checkUnionDeletesReplayedRow(settings);
+  }
+
+  /** Flink does not align the savepoints of such a job. */
+  @Test
+  void unionDeletesReplayedRowWithoutPeriodicCheckpoints() {
+    checkUnionDeletesReplayedRow(new HashMap<>());
+  }
+
+  /** The stream repeats an insert, as the replay after a checkpoint without alignment does. */
+  private void checkUnionDeletesReplayedRow(Map<String, String> settings) {
     settings.put("table.exec.sink.upsert-materialize", "NONE");
     settings.put("parallelism.default", "1");
     var environment =

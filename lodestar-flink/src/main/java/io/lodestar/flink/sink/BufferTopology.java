@@ -179,10 +179,11 @@ final class BufferTopology {
     boolean isCheckpointed =
         rows.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
     // Without barrier alignment, a checkpoint contains changes that follow the sources' offsets.
+    // Flink also does not align the savepoints of a job without periodic checkpoints.
     if (unionRows != null
-        && rows.getExecutionEnvironment().getCheckpointingConsistencyMode()
-            == CheckpointingMode.AT_LEAST_ONCE
-        && isCheckpointed) {
+        && (!isCheckpointed
+            || rows.getExecutionEnvironment().getCheckpointingConsistencyMode()
+                == CheckpointingMode.AT_LEAST_ONCE)) {
       unionRows = unionRows.withDuplicates();
     }
     var keySelector = new PrimaryKeySelector(binding);
