@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `UnsafeOptionsIT.unionForwardsBranchesWithDefaultParallelism` failed without the fix, for both orders of the branches.
 
-**Cost.** None.
+**Regression.** Another tester (a model) found that this fix [reordered the branches](bug-flink-union-rebalances-changes.md) again if `table.exec.resource.default-parallelism` differs from `parallelism.default`, since the environment has the former only during planning. With that option, -1 now stays unresolved. Both cases of `unionRebalancesNoBranchWithParallelismOfTableOption` failed without that change.
+
+**Cost.** With that option, such a branch still goes to one subtask, even if both values are equal.

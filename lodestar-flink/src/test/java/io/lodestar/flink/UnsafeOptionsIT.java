@@ -1037,6 +1037,25 @@ class UnsafeOptionsIT {
         .doesNotContain("\"GLOBAL\"", "\"REBALANCE\"");
   }
 
+  /** The source has the table option's parallelism, and the aggregate that of the environment. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s UNION ALL %s", "%2$s UNION ALL %1$s"})
+  void unionRebalancesNoBranchWithParallelismOfTableOption(String union) {
+    String query =
+        union.formatted(
+            "SELECT -1 - sku, SUM(id) FROM orders GROUP BY sku", "SELECT id, sku + 1 FROM orders");
+
+    assertThat(
+            createEnvironment(
+                    Map.of(
+                        "parallelism.default", "2", "table.exec.resource.default-parallelism", "3"))
+                .explainSql(
+                    formatInsert(query + " ON CONFLICT DO DEDUPLICATE"),
+                    ExplainDetail.JSON_EXECUTION_PLAN))
+        .contains("\"GLOBAL\"")
+        .doesNotContain("\"REBALANCE\"");
+  }
+
   /** With the hint, Flink does not merge the sinks. */
   @Test
   void mirroredStatementsOfSharedWriterKeepEachOthersRows() {

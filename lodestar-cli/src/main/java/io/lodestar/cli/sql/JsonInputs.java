@@ -1,5 +1,7 @@
 package io.lodestar.cli.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.cli.sql.SqlText.Token;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonInputs {
   static final String JSON_FORMAT = "json|jsonl|ndjson";
+  private static final Pattern WIDE_NUMBER_TYPE =
+      Pattern.compile(
+          "(?i)\\b((DECIMAL|NUMERIC|DEC)(\\s*\\([\\d\\s,]*\\))?|U?HUGEINT|U?INT128|BIGNUM|VARINT)(?=\\s*[,)\\[])");
   private static final String STAGING_TABLE = "temp.main._lodestar_json_rows";
 
   private final EmbeddedDatabase database;
@@ -202,9 +208,12 @@ final class JsonInputs {
 
   /** A value with text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. */
   private static String formatUnescaping(String column, String type) {
+    // to_json would round a wide number to a double.
+    String exactType =
+        WIDE_NUMBER_TYPE.matcher(requireNonNull(replaceBytesType(type))).replaceAll("VARCHAR");
     // coalesce does not support a fixed-size array, unless it is in a list.
-    return "coalesce(TRY([CAST(%1$s AS %2$s)]), [CAST(to_json(%1$s) AS %2$s)])[1]"
-        .formatted(column, type);
+    return "coalesce(TRY([CAST(%1$s AS %2$s)]), [CAST(to_json(CAST(%1$s AS %3$s)) AS %2$s)])[1]"
+        .formatted(column, type, exactType);
   }
 
   private boolean canPrepare(String sql) {

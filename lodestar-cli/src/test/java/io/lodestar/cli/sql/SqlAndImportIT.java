@@ -581,6 +581,22 @@ class SqlAndImportIT {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"DECIMAL(38,2)", "HUGEINT"})
+  void keepsAWideNumberBesideJsonTextThatIsNoBytesLiteral(String type, @TempDir Path input)
+      throws IOException {
+    Path file = input.resolve("nested.json");
+    String amount = "12345678901234567890123" + (type.equals("HUGEINT") ? "" : ".12");
+    Files.writeString(file, "{\"v\": {\"code\": \"é\", \"amount\": \"%s\"}}".formatted(amount));
+
+    assertThat(
+            runQuery(
+                    "CREATE TABLE saved (v STRUCT(code BLOB, amount %s)); COPY saved FROM '%s'; SELECT hex(v.code) || ' ' || v.amount FROM saved"
+                        .formatted(type, file))
+                .out())
+        .contains("C3A9 " + amount);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"csv", "json", "parquet"})
   void copiesFromAFileInATransaction(String format) {
     Path file = directory.resolve("transaction." + format);
@@ -612,6 +628,14 @@ class SqlAndImportIT {
   void keepsBytesThroughAJsonDatabaseExport(@TempDir Path output) {
     assertRoundTrip(
         "EXPORT DATABASE '%1$s' (FORMAT json); DROP TABLE saved; IMPORT DATABASE '%1$s'", output);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "changed rows: .[0-9]")
+  void keepsBytesThroughThePragmaOfAJsonImport(@TempDir Path output) {
+    assertRoundTrip(
+        "EXPORT DATABASE '%1$s' (FORMAT json); DROP TABLE saved; PRAGMA import_database('%1$s')",
+        output);
   }
 
   @Test

@@ -7,9 +7,11 @@ import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.runtime.partitioner.GlobalPartitioner;
+import org.apache.flink.table.api.config.ExecutionConfigOptions;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.data.RowData;
@@ -22,7 +24,7 @@ import org.apache.flink.table.data.RowData;
 record OrderedSinkProvider(LodestarSink sink) implements DataStreamSinkProvider {
   @Override
   public DataStreamSink<?> consumeDataStream(ProviderContext context, DataStream<RowData> rows) {
-    int defaultParallelism = rows.getExecutionEnvironment().getParallelism();
+    int defaultParallelism = findDefaultParallelism(rows.getExecutionEnvironment());
     for (Transformation<?> node : rows.getTransformation().getTransitivePredecessors()) {
       for (Transformation<?> input : node.getInputs()) {
         if (input instanceof UnionTransformation<?> union && isOperator(node)) {
@@ -54,6 +56,17 @@ record OrderedSinkProvider(LodestarSink sink) implements DataStreamSinkProvider 
         branches.set(index, new PartitionTransformation<>(branch, new GlobalPartitioner<>()));
       }
     }
+  }
+
+  /** The table option hides the job's default during planning, so that default stays unresolved. */
+  private static int findDefaultParallelism(StreamExecutionEnvironment environment) {
+    int tableParallelism =
+        environment
+            .getConfiguration()
+            .get(ExecutionConfigOptions.TABLE_EXEC_RESOURCE_DEFAULT_PARALLELISM);
+    return tableParallelism > 0
+        ? ExecutionConfig.PARALLELISM_DEFAULT
+        : environment.getParallelism();
   }
 
   /** The planner leaves the parallelism unset after a hash exchange. */
