@@ -111,3 +111,9 @@ So one cluster on one machine ran for 35 minutes without faults on `32069d1`, wi
 
 The index files peaked at the first merges, and then fell. The step in the second period is probably the index outgrowing its memory, since `orders` keeps inserting keys:
 the two pools that read from disk have 64 threads. The threads' names were not sampled, and the run ended while the files of that period were still increasing.
+
+## An overloaded run of `626a36a0`
+
+`workloads/soak-local.yaml` ran beside other work that took the load average to 160 in the first 15 minutes. It found no violation and no node exited, but it did not pass.
+Requests stalled for up to 112 s after the first six faults, up to 0.18% of a minute's requests failed, and 95 results were not checked. After the later faults, the stalls were 0.7 to 5 s.
+The final comparison then failed with an error: it reads the changes around each write with an unknown outcome, and the workload's retention had removed them. After a restart, `audit` found no difference in either table. The run was not repeated.

@@ -5,6 +5,7 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import io.lodestar.client.Admin;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
@@ -112,6 +113,18 @@ public final class FaultSchedule {
     return random.nextInt(4) == 0
         ? GroupIds.CONTROLLER
         : workload.getGroupId(random.nextInt(workload.getTable().bucketCount()));
+  }
+
+  /** A drain and a later loss can leave too few active nodes for a new table. */
+  void cancelDrainsIfNodesAreTooFew() {
+    List<SimulatedNode> members = listMembers();
+    long activeCount =
+        members.getFirst().findMetadata().orElseThrow().getMembers().stream()
+            .filter(node -> node.state() == NodeState.ACTIVE)
+            .count();
+    if (activeCount < workload.getTable().replicaCount()) {
+      members.forEach(node -> drain(node, /* cancel= */ true));
+    }
   }
 
   private List<SimulatedNode> listMembers() {

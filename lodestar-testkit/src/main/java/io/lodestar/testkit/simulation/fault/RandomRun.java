@@ -203,7 +203,10 @@ public final class RandomRun {
       clocks.ifPresent(ClockFaults::stopAndVerify);
       workload.verify();
       nameReuse.ifPresent(NameReuse::verify);
-      restores.ifPresent(RestoreChain::verify);
+      if (restores.isPresent()) {
+        faults.cancelDrainsIfNodesAreTooFew();
+        restores.get().verify();
+      }
       if (auditsOften) {
         audits.verifyAndStop(
             AuditTimeout.computeTimeout(cluster, workload.getTable(), auditBytesPerSecond));
