@@ -394,6 +394,17 @@ class RetractionIT {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "flink-lookup-other-sink-key-keeps-row",
+      symptom = "the rows of the deleted orders")
+  void lookupJoinWithLookedUpSinkKeyRetractsMatchThatWasDeleted() {
+    sink = "composite_key_sink" + testIndex;
+    cluster.createTable(sink, "id INT, sku INT", "id", "sku");
+
+    checkRetractionOfDeletedMatch(Map.of());
+  }
+
+  @Test
   void lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted() {
     checkRetractionOfDeletedMatch(
         Map.of(

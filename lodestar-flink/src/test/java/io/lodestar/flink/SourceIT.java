@@ -9,6 +9,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -140,6 +141,19 @@ class SourceIT {
   }
 
   @Test
+  void flinksWatermarkAssignerKeepsWindowsOpenIfEachSubtaskHasBucket() throws Exception {
+    checkWindowsWithoutPushdown("1");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-idle-assigner-closes-all-windows",
+      symptom = "the row counts of the windows")
+  void flinksWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
+    checkWindowsWithoutPushdown("2");
+  }
+
+  @Test
   void savepointWithFlinksWatermarkAssignerResumesWithPushdown() throws Exception {
     Table orders = cluster.createTable("timed", "id INT, placed_at TIMESTAMP", "id");
     cluster.createTable("timed_copy", "id INT, placed_at TIMESTAMP", "id");
@@ -175,6 +189,53 @@ class SourceIT {
 
       cluster.waitForRows("stock_copy", cluster.scanRows("stock"));
     }
+  }
+
+  /** The copy shows that the source has read the rows, and the drain closes the last window. */
+  private void checkWindowsWithoutPushdown(String parallelism) throws Exception {
+    String source = "orders" + ++testIndex;
+    String copy = "copy" + testIndex;
+    String sink = "counts" + testIndex;
+    String columns = "id INT, placed_at TIMESTAMP";
+    Table orders =
+        cluster.client.createTable(
+            TableSpec.of(source, Schema.parse(columns, "id")).withBucketCount(1));
+    cluster.createTable(copy, columns, "id");
+    cluster.createTable(sink, "window_start TIMESTAMP, row_count BIGINT", "window_start");
+    try (var flink = new FlinkCluster(directory)) {
+      var settings = new HashMap<>(FlinkCluster.CHECKPOINTS);
+      settings.put("table.exec.source.idle-timeout", "1ms");
+      settings.put("parallelism.default", parallelism);
+      TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+      declareOrders(
+          environment,
+          source,
+          "'scan.watermark-pushdown' = 'false', 'scan.startup.mode' = 'earliest'");
+      var job =
+          submitJob(
+              environment,
+              """
+              EXECUTE STATEMENT SET BEGIN
+              INSERT INTO %s SELECT * FROM t;
+              INSERT INTO %s SELECT window_start, COUNT(*)
+              FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(placed_at), INTERVAL '1' MINUTE))
+              GROUP BY window_start, window_end;
+              END
+              """
+                  .formatted(copy, sink));
+      for (int firstId = 0; firstId < 2 * ROWS_PER_WINDOW; firstId += ROWS_PER_WINDOW / 2) {
+        IntStream.range(firstId, firstId + ROWS_PER_WINDOW / 2)
+            .forEach(id -> orders.upsertRow(createOrder(id)));
+        cluster.waitForRows(copy, cluster.scanRows(source));
+        flink.completeCheckpoint(job);
+      }
+      flink.stopWithSavepoint(job, true);
+    }
+
+    assertThat(cluster.scanRows(sink))
+        .as("the row counts of the windows")
+        .extracting(row -> row.getValue("row_count"))
+        .containsExactly((long) ROWS_PER_WINDOW, (long) ROWS_PER_WINDOW);
   }
 
   private static void declareOrders(TableEnvironment environment, String table, String option) {
