@@ -11,6 +11,8 @@ It needs a sink whose key has the primary key of the input's table, and only pro
 
 **What remains.** Other queries, `lookup.async`, disabled chaining, a statement set that writes the table twice, the plan of `none`, and rows that an earlier release wrote last. An aggregate or materializer needs the match's values, which only keyed state in the join could keep.
 
+A second tester (a model) found that the row also stays if the sink's key widens the input's key (`BIGINT` for `INT`), narrows a `DECIMAL`, or also has a constant or a looked-up column. By reading, `UnmatchedRetractions.installInLookupJoin` needs each key column to copy an input column with the same type root. No fix was tried for these keys. A cast or a constant could be evaluated on the input row, but a looked-up value is gone with its match.
+
 **Other attempts.** Only the first was run; the others were rejected by reading Flink's source.
 
 | Option | Result |
@@ -22,7 +24,7 @@ It needs a sink whose key has the primary key of the input's table, and only pro
 | A retraction padded with nulls | Wrong before a filter or an aggregate. |
 | Refusing the query | The lookup does not know whether its input has retractions, and the same join on a table without deletes is correct. |
 
-**Tests.** `RetractionIT.lookupJoinRetractsMatchThatWasDeleted`, and the tests `lookupJoinDeletes*` of `UnsafeOptionsIT`, failed without the fix. `RetractionIT.unchainedLookupJoinRetractsMatchThatWasDeleted` is the expected failure, and `lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted` tests the workaround.
+**Tests.** `RetractionIT.lookupJoinRetractsMatchThatWasDeleted`, and the tests `lookupJoinDeletes*` of `UnsafeOptionsIT`, failed without the fix. `RetractionIT.unchainedLookupJoinRetractsMatchThatWasDeleted` and `lookupJoinWithLookedUpSinkKeyRetractsMatchThatWasDeleted` are the expected failures, and `lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted` tests the workaround.
 
 The reproduction passes on real processes.
 

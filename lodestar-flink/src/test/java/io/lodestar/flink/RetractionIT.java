@@ -394,9 +394,7 @@ class RetractionIT {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-lookup-other-sink-key-keeps-row",
-      symptom = "the rows of the deleted orders")
+  @ExpectedFailure(bug = "lookup-keeps-deleted-match", symptom = "the rows of the deleted orders")
   void lookupJoinWithLookedUpSinkKeyRetractsMatchThatWasDeleted() {
     sink = "composite_key_sink" + testIndex;
     cluster.createTable(sink, "id INT, sku INT", "id", "sku");
