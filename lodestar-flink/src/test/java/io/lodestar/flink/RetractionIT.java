@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.Write;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.change.ChangeType;
@@ -403,6 +404,19 @@ class RetractionIT {
   }
 
   @Test
+  void unionOfJoinsKeepsUpdatedRowsWithCheckpoints() {
+    checkUpdatesInUnionOfJoins(FlinkCluster.CHECKPOINTS);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-union-of-joins-loses-updated-rows",
+      symptom = "the updated orders that the sink lacks")
+  void unionOfJoinsKeepsUpdatedRowsWithoutCheckpoints() {
+    checkUpdatesInUnionOfJoins(Map.of());
+  }
+
+  @Test
   void lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted() {
     checkRetractionOfDeletedMatch(
         Map.of(
@@ -526,6 +540,44 @@ class RetractionIT {
           return cluster.scanRows(sink).equals(Set.of(stable));
         });
     checkFinalRows(job, Set.of(stable));
+  }
+
+  /** Each update is a race between two join subtasks, so the test makes many. */
+  private void checkUpdatesInUnionOfJoins(Map<String, String> checkpointSettings) {
+    int rowCount = 1000;
+    int skuCount = 50;
+    Table skus = cluster.createTable("skus" + testIndex, "sku INT, substitute INT", "sku");
+    IntStream.range(0, skuCount)
+        .forEach(sku -> skus.upsertRow(Row.of("sku", sku).withValue("substitute", sku)));
+    String branch =
+        "SELECT id, substitute FROM orders o JOIN skus%d s ON s.sku = o.sku WHERE MOD(id, 2) = "
+            .formatted(testIndex);
+    var settings = new HashMap<>(checkpointSettings);
+    settings.put("table.exec.sink.upsert-materialize", "NONE");
+    JobID job = startJob(branch + "0 UNION ALL " + branch + "1", settings);
+
+    // The second round updates all rows, and its new rows follow the updates in every bucket.
+    for (int round = 0; round < 2; round++) {
+      int skuOffset = round;
+      int firstNewId = round * rowCount;
+      List<Row> rows =
+          IntStream.range(0, firstNewId + rowCount)
+              .mapToObj(id -> Row.of("id", id).withValue("sku", (id + skuOffset) % skuCount))
+              .toList();
+      rows.stream()
+          .map(row -> orders.writeAsync(Write.upsert(row)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      Polling.waitUntil(
+          "the new orders are joined",
+          Duration.ofMinutes(2),
+          () -> cluster.scanRows(sink).containsAll(rows.subList(firstNewId, rows.size())));
+    }
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(Sets.difference(cluster.scanRows(orders.getInfo().name()), cluster.scanRows(sink)))
+        .as("the updated orders that the sink lacks")
+        .isEmpty();
   }
 
   private void checkRetractionOfDeletedMatch(Map<String, String> settings) {
