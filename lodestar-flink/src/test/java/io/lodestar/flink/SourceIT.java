@@ -142,7 +142,7 @@ class SourceIT {
 
   @Test
   void flinksWatermarkAssignerKeepsWindowsOpenIfEachSubtaskHasBucket() throws Exception {
-    checkWindowsWithoutPushdown("1");
+    checkDrainedWindows("1", false, Duration.ZERO);
   }
 
   @Test
@@ -150,7 +150,16 @@ class SourceIT {
       bug = "flink-idle-assigner-closes-all-windows",
       symptom = "the row counts of the windows")
   void flinksWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
-    checkWindowsWithoutPushdown("2");
+    checkDrainedWindows("2", false, Duration.ZERO);
+  }
+
+  /** The pause is 10,000 times the idle timeout, since a job does not report its idleness. */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-drain-of-idle-source-drops-open-windows",
+      symptom = "the row counts of the windows.*actual:\\s+\\[60L]")
+  void drainOfIdleSourceClosesLastWindow() throws Exception {
+    checkDrainedWindows("1", true, Duration.ofSeconds(10));
   }
 
   @Test
@@ -192,7 +201,8 @@ class SourceIT {
   }
 
   /** The copy shows that the source has read the rows, and the drain closes the last window. */
-  private void checkWindowsWithoutPushdown(String parallelism) throws Exception {
+  private void checkDrainedWindows(String parallelism, boolean pushesDown, Duration finalPause)
+      throws Exception {
     String source = "orders" + ++testIndex;
     String copy = "copy" + testIndex;
     String sink = "counts" + testIndex;
@@ -210,7 +220,8 @@ class SourceIT {
       declareOrders(
           environment,
           source,
-          "'scan.watermark-pushdown' = 'false', 'scan.startup.mode' = 'earliest'");
+          "'scan.watermark-pushdown' = '%s', 'scan.startup.mode' = 'earliest'"
+              .formatted(pushesDown));
       var job =
           submitJob(
               environment,
@@ -229,6 +240,8 @@ class SourceIT {
         cluster.waitForRows(copy, cluster.scanRows(source));
         flink.completeCheckpoint(job);
       }
+      Thread.sleep(finalPause.toMillis());
+      flink.completeCheckpoint(job);
       flink.stopWithSavepoint(job, true);
     }
 
