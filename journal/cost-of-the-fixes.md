@@ -35,3 +35,16 @@ The runs are in order, on a 32-core AMD EPYC VM that ran nothing else. None had 
 | `ff34648f` | 23.7 | 17 | 1.6 | 62 | Met |
 
 The median CPU time rose by 1.7%, within the range of the earlier build. The cause of the slow minute is unknown. The runs had no compaction, no idempotency keys and no Flink job, so they do not measure those fixes.
+
+Commit `981993c6` has nearly all of them, among them a witness of each synced client write. It ran the same command with `--warmup 30s --duration 45s`. No run had a violation, but the host stole CPU time in the first four, so their latencies are invalid.
+
+| Commit | Server CPU per write, µs | Write p99, ms | Lookup p99, ms | Delivery p99, ms | Limits |
+|---|---|---|---|---|---|
+| `4e0750cc` | 31.1 | 124 | 20 | 183 | Noisy host |
+| `981993c6` | 28.0 | 38 | 8.3 | 84 | Noisy host |
+| `4e0750cc` | 27.9 | 43 | 9.5 | 90 | Noisy host |
+| `981993c6` | 28.9 | 53 | 11 | 97 | Noisy host |
+| `4e0750cc` | 25.6 | 17 | 2.1 | 63 | Met |
+| `981993c6` | 27.6 | 51 | 3.1 | 89 | Missed |
+
+The medians differ by 0.4%. In the only quiet pair, the later build took 8% more CPU time and missed the limits, so a cost of that size is possible.

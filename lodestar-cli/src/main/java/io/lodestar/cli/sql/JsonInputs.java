@@ -23,7 +23,7 @@ final class JsonInputs {
   static final String JSON_FORMAT = "json|jsonl|ndjson";
   private static final Pattern WIDE_NUMBER_TYPE =
       Pattern.compile(
-          "(?i)\\b((DECIMAL|NUMERIC|DEC)(\\s*\\([\\d\\s,]*\\))?|U?HUGEINT|U?INT128|BIGNUM|VARINT)(?=\\s*[,)\\[])");
+          "(?i)(?<quoted>\"[^\"]*\"|'[^']*')|\\b((DECIMAL|NUMERIC|DEC)(\\s*\\([\\d\\s,]*\\))?|U?HUGEINT|U?INT128|BIGNUM|VARINT)(?=\\s*([,)\\[]|ARRAY\\b))");
   private static final String STAGING_TABLE = "temp.main._lodestar_json_rows";
 
   private final EmbeddedDatabase database;
@@ -210,7 +210,9 @@ final class JsonInputs {
   private static String formatUnescaping(String column, String type) {
     // to_json would round a wide number to a double.
     String exactType =
-        WIDE_NUMBER_TYPE.matcher(requireNonNull(replaceBytesType(type))).replaceAll("VARCHAR");
+        WIDE_NUMBER_TYPE
+            .matcher(requireNonNull(replaceBytesType(type)))
+            .replaceAll(match -> match.group("quoted") == null ? "VARCHAR" : "$0");
     // coalesce does not support a fixed-size array, unless it is in a list.
     return "coalesce(TRY([CAST(%1$s AS %2$s)]), [CAST(to_json(CAST(%1$s AS %3$s)) AS %2$s)])[1]"
         .formatted(column, type, exactType);

@@ -580,6 +580,32 @@ class SqlAndImportIT {
         .isEqualTo(runQuery(BYTE_ROWS + " ORDER BY id").out());
   }
 
+  @Test
+  void keepsAFieldNamedLikeATypeBesideJsonBytes(@TempDir Path input) throws IOException {
+    checkJsonAmount(input, "", "price (decimal)", "DECIMAL(38,2)");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "sql-json-decimal-type-spelling-rounds",
+      symptom = "the amount.*12345678901234567741")
+  void keepsADecimalOfANamedTypeBesideJsonBytes(@TempDir Path input) throws IOException {
+    checkJsonAmount(input, "CREATE TYPE money AS DECIMAL(38,2);", "price", "money");
+  }
+
+  private void checkJsonAmount(Path input, String setup, String field, String type)
+      throws IOException {
+    Path file = input.resolve("nested.json");
+    String amount = "12345678901234567890.12";
+    Files.writeString(file, "{\"v\": {\"code\": \"é\", \"%s\": \"%s\"}}".formatted(field, amount));
+    String query =
+        "%s SELECT v::VARCHAR FROM read_json('%s', columns = {v: 'STRUCT(code BLOB, \"%s\" %s)'})";
+
+    assertThat(runQuery(query.formatted(setup, file, field, type)).out())
+        .as("the amount")
+        .contains(amount);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"DECIMAL(38,2)", "HUGEINT"})
   void keepsAWideNumberBesideJsonTextThatIsNoBytesLiteral(String type, @TempDir Path input)

@@ -229,6 +229,26 @@ class WitnessTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "second-upgrade-after-rollback-counts-as-lost",
+      symptom = "the loss at the second upgrade")
+  void secondUpgradeIsProvenAfterRollbackAtAnotherPath() throws IOException {
+    deleteWalId();
+    MemoryDisk backup = fixture.disk.copy();
+    openAtPath("/shm/data");
+    markCurrent(fixture);
+    syncClientWrite();
+    fixture.disk = backup;
+    fixture.open(new Witness(fixture.witnessDisk, Path.of("/shm/moved")));
+    markCurrent(fixture);
+    deleteWalId();
+
+    openAtPath("/shm/moved");
+
+    assertThat(fixture.wal.hasLostData()).as("the loss at the second upgrade").isFalse();
+  }
+
+  @Test
   void trialUpgradesOfCopiesLeaveTheOriginalUsable() throws IOException {
     deleteWalId();
     MemoryDisk original = fixture.disk;

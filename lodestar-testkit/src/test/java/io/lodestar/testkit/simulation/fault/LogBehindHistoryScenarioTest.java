@@ -308,6 +308,37 @@ class LogBehindHistoryScenarioTest {
     assertEpochStart(scenario, historyEndOffset);
   }
 
+  @Test
+  @ExpectedFailure(
+      bug = "paused-survivor-refuses-valid-position",
+      symptom = "the start of the epoch.*to contain only")
+  void lateUncommittedChangeOfAPausedSurvivorRefusesNoPositionOfHistory() {
+    Scenario scenario = createScenario(3);
+    SimulatedNode survivor = scenario.awaitLeader();
+    RecordingClient client = addClient(scenario);
+    scenario.await(client.write(Scenario.addStock(1)));
+    long lastIndex = scenario.getReplica(survivor).getLastIndex();
+    scenario.cluster.partitionFromNodes(survivor);
+    survivor.getProcess().pause();
+    scenario.await(client.write(Scenario.addStock(100)));
+    for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
+      scenario.await(client.write(Scenario.addStock(1)));
+    }
+    scenario.runMillis(3000);
+    survivor.getProcess().resume();
+    scenario.runMillis(200);
+    assertThat(scenario.getReplica(survivor).getLastIndex()).isGreaterThan(lastIndex);
+    survivor.kill();
+    scenario.network.heal();
+    scenario.workload.discardClients();
+    waitUntilTiered(scenario);
+    long historyEndOffset = listReplicas(scenario).getFirst().getEndOffset();
+
+    recoverFromSurvivor(scenario, survivor);
+
+    assertEpochStart(scenario, historyEndOffset);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void survivorThatMissedForcedEpochsDoesNotReuseTheirNumbers(int forcedEpochCount) {
@@ -436,6 +467,7 @@ class LogBehindHistoryScenarioTest {
     scenario.runMillis(1000);
     assertThat(listReplicas(scenario))
         .extracting(bucket -> bucket.getEpoch().commonEndOffset())
+        .as("the start of the epoch")
         .containsOnly(expectedOffset);
     var table = HistoryRpcs.TableReference.of(scenario.workload.getTable());
     var history =
