@@ -554,6 +554,12 @@ class RetractionIT {
             .formatted(testIndex);
     var settings = new HashMap<>(checkpointSettings);
     settings.put("table.exec.sink.upsert-materialize", "NONE");
+    // An update of an existing order during the job could lose the row for which round 0 waits.
+    IntStream.range(0, rowCount)
+        .mapToObj(id -> Row.of("id", id).withValue("sku", id % skuCount))
+        .map(row -> orders.writeAsync(Write.upsert(row)))
+        .toList()
+        .forEach(CompletableFuture::join);
     JobID job = startJob(branch + "0 UNION ALL " + branch + "1", settings);
 
     // The second round updates all rows, and its new rows follow the updates in every bucket.
@@ -564,10 +570,12 @@ class RetractionIT {
           IntStream.range(0, firstNewId + rowCount)
               .mapToObj(id -> Row.of("id", id).withValue("sku", (id + skuOffset) % skuCount))
               .toList();
-      rows.stream()
-          .map(row -> orders.writeAsync(Write.upsert(row)))
-          .toList()
-          .forEach(CompletableFuture::join);
+      if (round > 0) {
+        rows.stream()
+            .map(row -> orders.writeAsync(Write.upsert(row)))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
       Polling.waitUntil(
           "the new orders are joined",
           Duration.ofMinutes(2),

@@ -599,11 +599,10 @@ class SqlAndImportIT {
     String amount = "12345678901234567890.12";
     Files.writeString(file, "{\"v\": {\"code\": \"é\", \"%s\": \"%s\"}}".formatted(field, amount));
     String query =
-        "%s SELECT v::VARCHAR FROM read_json('%s', columns = {v: 'STRUCT(code BLOB, \"%s\" %s)'})";
+        "%s SELECT v::VARCHAR FROM read_json('%s', columns = {v: 'STRUCT(code BLOB, \"%s\" %s)'})"
+            .formatted(setup, file, field, type);
 
-    assertThat(runQuery(query.formatted(setup, file, field, type)).out())
-        .as("the amount")
-        .contains(amount);
+    assertThat(runQuery(query).out()).as("the amount").contains(amount);
   }
 
   @ParameterizedTest
