@@ -13,3 +13,5 @@ Status: fixed.
 **Tests.** `HealthScenarioTest.restartDuringBlobOutageIsNeverHealthy` failed before the fix. `StatusPageIT.includesLeaderlessBucketsInHistoryLag` repeats the restart on processes.
 
 **Cost.** `lodestar_history_lag_seconds` can be NaN.
+
+**An intermittent test.** That process test once failed in CI, because it expected a lower bound of the lag after a kill. A replica stores its commit index only with a vote, a configuration or 64 KiB of entries. The test relied on an election between the kills of the two peers; without one, the restarted node cannot know that a change was committed, and "unknown" is right. With the second peer paused first, the test failed in both of its cases. It now stops the node gracefully once, which flushes the index, and then makes the same assertions after the kill. That form passes with and without the pause.

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -252,25 +253,29 @@ class StatusPageIT {
       assertThat(readText("#lag .values")).matches("worst bucket [1-9]\\d* s");
       assertThat(readField("Named readers")).isEqualTo("–");
 
-      // With the blob store, the restarted node learns a lower bound.
-      restartNodeOfPage(cluster, 3);
-      waitUntil(
-          "the lag has a lower bound",
-          () -> {
-            int lagSeconds = readLagSeconds();
-            if (lagSeconds >= 0) {
-              assertThat(lagSeconds)
-                  .as("the lag shown as exact")
-                  .isGreaterThan(earlierLagSeconds + 2);
-            }
-            return readField("History lag").matches("at least \\d+ s");
-          });
-      assertThat(Long.parseLong(readField("History lag").replaceAll("\\D", "")))
-          .isLessThanOrEqualTo(sinceWrite.elapsed().toSeconds() + 1);
-      assertThat(readField("Rows, at most")).isEqualTo("–");
+      // With the blob store, the restarted node learns a lower bound. The graceful stop flushes the
+      // index: without a leader, a killed node may not know that any change was committed.
+      for (IntConsumer stopAction :
+          List.<IntConsumer>of(cluster.processes::stopNode, cluster.processes::killNode)) {
+        restartNodeOfPage(cluster, 3, stopAction);
+        waitUntil(
+            "the lag has a lower bound",
+            () -> {
+              int lagSeconds = readLagSeconds();
+              if (lagSeconds >= 0) {
+                assertThat(lagSeconds)
+                    .as("the lag shown as exact")
+                    .isGreaterThan(earlierLagSeconds + 2);
+              }
+              return readField("History lag").matches("at least \\d+ s");
+            });
+        assertThat(Long.parseLong(readField("History lag").replaceAll("\\D", "")))
+            .isLessThanOrEqualTo(sinceWrite.elapsed().toSeconds() + 1);
+        assertThat(readField("Rows, at most")).isEqualTo("–");
+      }
 
       cluster.processes.stopBlobStore();
-      restartNodeOfPage(cluster, 3);
+      restartNodeOfPage(cluster, 3, cluster.processes::killNode);
       waitUntil(
           "the restarted node does not know the lag",
           () -> readField("History lag").equals("unknown"));
@@ -383,8 +388,8 @@ class StatusPageIT {
     return readText("[data-key='" + label + "'] dd");
   }
 
-  private void restartNodeOfPage(ClusterFixture cluster, int nodeId) {
-    cluster.processes.killNode(nodeId);
+  private void restartNodeOfPage(ClusterFixture cluster, int nodeId, IntConsumer stopAction) {
+    stopAction.accept(nodeId);
     waitUntil("the page is outdated", () -> countElements("main.outdated") == 1);
     cluster.processes.startNode(nodeId);
     waitUntil("the page is current", () -> countElements("main.outdated") == 0);
