@@ -1,10 +1,10 @@
 # `read_json` rounds a decimal of a named type beside non-ASCII bytes
 
-Status: open.
+Status: fixed.
 
 - **Found by** an independent tester (a model) of [the fix for other decimals](bug-sql-json-nested-bytes-round-decimal.md). Like that bug, it is a regression against build 4e0750cc.
 - **Symptom:** In a struct whose `BLOB` field was `é`, 12345678901234567890.12 became 12345678901234567741.44, if its type was a `CREATE TYPE` alias, `"DECIMAL"(38,2)` or `DECIMAL(38,2) ARRAY`. `COPY FROM` is right, since it has normalized types.
-- **Cause:** The fix matches the spelling of the type in the query.
-- **Partial fix:** The pattern also accepts `ARRAY`, which was not tested. Normalizing the type through DuckDB first would cover the rest, and was not tried.
-- **Why the unescaping stays:** Without it, every nested `BLOB` of the command's own JSON exports is read wrongly.
-- **Test:** `SqlAndImportIT.keepsADecimalOfANamedTypeBesideJsonBytes` is expected to fail.
+- **Cause:** That fix matched the spelling of the type in the query. So did the search for `BLOB`: an alias of it, `"BLOB"` and `BLOB ARRAY` kept the escapes of an export.
+- **Fix:** `JsonInputs` has DuckDB normalize each declared type first. A macro can name a type that is created later. Its value is then only cast, so text that is no `BLOB` literal is an error and nothing is rounded.
+- **Test:** In `SqlAndImportIT`, all cases of `keepsADecimalOfANamedTypeBesideJsonBytes`, `unescapesJsonBytesOfANamedType` and `neverRoundsAJsonDecimalInAMacroThatPrecedesItsType` fail without the fix. The original case passes on real processes.
+- **Cost:** One prepared statement for each declared column. The aliases in a column with bytes are resolved when a view or macro is created, so it does not follow a later `CREATE OR REPLACE TYPE`, and an alias of `BLOB` that is created after the macro is not unescaped.

@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** A value with a string that is no `BLOB` literal goes through `to_json`, which turns a decimal into a double.
 - **Fix:** Its wide numbers are cast to text first.
 - **Test:** The decimal case of `SqlAndImportIT.keepsAWideNumberBesideJsonTextThatIsNoBytesLiteral` fails without the fix.
-- **Regression:** Another tester (a model) found that the replacement also changed quoted names, so a field `"price (decimal)"` was refused. It now skips quoted text, which `keepsAFieldNamedLikeATypeBesideJsonBytes` checks. [Named types](bug-sql-json-decimal-type-spelling-rounds.md) are still rounded.
+- **Regression:** Another tester (a model) found that the replacement also changed quoted names, so a field `"price (decimal)"` was refused. It now skips quoted text, which `keepsAFieldNamedLikeATypeBesideJsonBytes` checks. [Named types](bug-sql-json-decimal-type-spelling-rounds.md) needed another fix.
 - **Cost:** One more cast for such a value.

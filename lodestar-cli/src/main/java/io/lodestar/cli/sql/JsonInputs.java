@@ -23,7 +23,7 @@ final class JsonInputs {
   static final String JSON_FORMAT = "json|jsonl|ndjson";
   private static final Pattern WIDE_NUMBER_TYPE =
       Pattern.compile(
-          "(?i)(?<quoted>\"[^\"]*\"|'[^']*')|\\b((DECIMAL|NUMERIC|DEC)(\\s*\\([\\d\\s,]*\\))?|U?HUGEINT|U?INT128|BIGNUM|VARINT)(?=\\s*([,)\\[]|ARRAY\\b))");
+          "(?<quoted>\"[^\"]*\"|'[^']*')|\\b(DECIMAL\\(\\d+,\\d+\\)|U?HUGEINT|BIGNUM)(?=[,)\\[])");
   private static final String STAGING_TABLE = "temp.main._lodestar_json_rows";
 
   private final EmbeddedDatabase database;
@@ -153,7 +153,7 @@ final class JsonInputs {
   }
 
   /** Wraps each scan that declares a BLOB column, as in {@code columns = {code: 'BLOB'}}. */
-  private static SqlText rewriteScans(SqlText statement) {
+  private SqlText rewriteScans(SqlText statement) {
     Map<Integer, String> replacements = new HashMap<>();
     for (int index = 0; index < statement.tokens().size(); index++) {
       Token function = statement.getToken(index);
@@ -168,14 +168,22 @@ final class JsonInputs {
       }
       var values = new StringJoiner(", ");
       for (int typeIndex = index + 2; typeIndex < closingIndex; typeIndex++) {
-        String type = statement.getToken(typeIndex).getContent();
-        String textType = replaceBytesType(type);
-        if (textType != null
-            && statement.getToken(typeIndex - 1).isAnyOf(":")
-            && !statement.getToken(typeIndex - 2).isAnyOf(":")
-            && statement.getToken(typeIndex + 1).isAnyOf(",", "}")) {
+        if (!statement.getToken(typeIndex - 1).isAnyOf(":")
+            || statement.getToken(typeIndex - 2).isAnyOf(":")
+            || !statement.getToken(typeIndex + 1).isAnyOf(",", "}")) {
+          continue;
+        }
+        String declaredType = statement.getToken(typeIndex).getContent();
+        String type = normalizeType(declaredType);
+        String textType = replaceBytesType(type == null ? declaredType : type);
+        if (textType != null) {
           String name = CsvScans.quoteName(statement.getToken(typeIndex - 2).getContent());
-          values.add(formatUnescaping(name, type) + " AS " + name);
+          // A macro can precede its type, which may be a wide number that to_json would round.
+          String value =
+              type == null
+                  ? "CAST(%s AS %s)".formatted(name, declaredType)
+                  : formatUnescaping(name, type);
+          values.add(value + " AS " + name);
           replacements.put(typeIndex, SqlText.quoteString(textType));
         }
       }
@@ -186,6 +194,17 @@ final class JsonInputs {
       }
     }
     return statement.withTokens(0, replacements);
+  }
+
+  /** Returns DuckDB's spelling of {@code type}, without aliases, or null if it is undefined. */
+  private @Nullable String normalizeType(String type) {
+    // The line break ends a trailing comment.
+    try (PreparedStatement query =
+        database.getConnection().prepareStatement("SELECT CAST(NULL AS " + type + "\n)")) {
+      return query.getMetaData().getColumnTypeName(1);
+    } catch (SQLException _) {
+      return null;
+    }
   }
 
   /** Returns {@code type} with VARCHAR for each BLOB in it, or null if it has none. */
@@ -206,7 +225,10 @@ final class JsonInputs {
     return null;
   }
 
-  /** A value with text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. */
+  /**
+   * A value with text that is no BLOB literal, such as {@code é}, keeps its UTF-8 bytes. {@code
+   * type} must be normalized.
+   */
   private static String formatUnescaping(String column, String type) {
     // to_json would round a wide number to a double.
     String exactType =

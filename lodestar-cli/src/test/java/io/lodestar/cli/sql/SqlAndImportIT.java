@@ -585,12 +585,37 @@ class SqlAndImportIT {
     checkJsonAmount(input, "", "price (decimal)", "DECIMAL(38,2)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"money", "\"DECIMAL\"(38,2)", "DECIMAL /* cents */ (38,2)"})
+  void keepsADecimalOfANamedTypeBesideJsonBytes(String type, @TempDir Path input)
+      throws IOException {
+    checkJsonAmount(input, "BEGIN; CREATE TYPE money AS DECIMAL(38,2);", "price", type);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"codes", "code[]", "\"BLOB\"[]", "BLOB ARRAY"})
+  void unescapesJsonBytesOfANamedType(String type, @TempDir Path input) throws IOException {
+    Path file = Files.writeString(input.resolve("codes.json"), "{\"v\": [\"A\\\\xFF\"]}");
+    String query =
+        "CREATE TYPE code AS BLOB; CREATE TYPE codes AS code[]; SELECT hex(v[1]) AS code FROM read_json('%s', columns = {v: '%s'})"
+            .formatted(file, type);
+
+    assertThat(runQuery(query).getField("code")).containsExactly("41FF");
+  }
+
   @Test
-  @ExpectedFailure(
-      bug = "sql-json-decimal-type-spelling-rounds",
-      symptom = "the amount.*12345678901234567741")
-  void keepsADecimalOfANamedTypeBesideJsonBytes(@TempDir Path input) throws IOException {
-    checkJsonAmount(input, "CREATE TYPE money AS DECIMAL(38,2);", "price", "money");
+  void neverRoundsAJsonDecimalInAMacroThatPrecedesItsType(@TempDir Path input) throws IOException {
+    Path file = input.resolve("nested.json");
+    String amount = "12345678901234567890.12";
+    String row = "{\"v\": {\"code\": \"%s\", \"price\": \"%s\"}}";
+    String script =
+        "BEGIN; CREATE MACRO read_prices(path) AS TABLE FROM read_json(path, columns = {v: 'STRUCT(code BLOB, price money)'}); CREATE TYPE money AS DECIMAL(38,2); SELECT hex(v.code) || ' ' || v.price FROM read_prices('%s')"
+            .formatted(file);
+
+    Files.writeString(file, row.formatted("\\\\xFF", amount));
+    assertThat(runQuery(script).out()).contains("FF " + amount);
+    Files.writeString(file, row.formatted("é", amount));
+    assertThat(runCommand("sql", script).expectExitCode(2).err()).contains("Invalid byte");
   }
 
   private void checkJsonAmount(Path input, String setup, String field, String type)
