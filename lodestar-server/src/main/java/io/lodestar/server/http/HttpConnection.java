@@ -21,8 +21,10 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
@@ -44,6 +46,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
    * A client holds its first request back during the TLS handshake, for which Netty allows this.
    */
   private static final long MAX_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int CHECKS_PER_TIMEOUT = 12;
 
   private final Channel channel;
   private final ConnectionLimiter limiter;
@@ -102,21 +106,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     responseBytes = 0;
   }
 
-  /** See {@link NativeSocketOptions#setUserTimeout}. It applies before any later write. */
-  void setUserTimeoutEnabled(boolean isEnabled) {
-    Duration userTimeout = isEnabled ? timeout : Duration.ZERO;
+  /**
+   * Closes the connection once its {@linkplain NativeSocketOptions#isPeerLost client is lost},
+   * until the caller cancels the result.
+   */
+  Future<?> startLostClientChecks() {
+    long intervalNanos = timeout.toNanos() / CHECKS_PER_TIMEOUT;
     try {
       // Only the event loop closes the descriptor, whose number another socket could then reuse.
-      channel
+      return channel
           .eventLoop()
-          .execute(
+          .scheduleWithFixedDelay(
               () -> {
-                if (channel.isOpen()) {
-                  NativeSocketOptions.setUserTimeout(getSocketChannel(), userTimeout);
+                if (channel.isOpen()
+                    && NativeSocketOptions.isPeerLost(getSocketChannel(), timeout)) {
+                  // The kernel then discards the unsent bytes instead of retransmitting them.
+                  channel.config().setOption(ChannelOption.SO_LINGER, 0);
+                  var unused = channel.close();
                 }
-              });
-    } catch (RejectedExecutionException _) {
+              },
+              intervalNanos,
+              intervalNanos,
+              TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
       // The event loop has terminated, and has closed the channel.
+      return CompletableFuture.failedFuture(e);
     }
   }
 

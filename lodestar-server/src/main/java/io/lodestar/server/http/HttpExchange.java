@@ -23,6 +23,7 @@ import java.net.URISyntaxException;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class HttpExchange implements AutoCloseable {
   private boolean responseStarted;
   private boolean responseEnded;
   private boolean keepsAlive;
-  private boolean isEndless;
+  private @Nullable Future<?> lostClientChecks;
 
   private HttpExchange(HttpConnection connection, HttpRequest request, RequestDrainer drainer) {
     this.drainer = drainer;
@@ -78,18 +79,17 @@ final class HttpExchange implements AutoCloseable {
 
   void markEndless() {
     drainer.removeExchange(this);
-    isEndless = true;
     // A quiet stream never fills its send buffer, so no write would time out for a lost client.
-    connection.setUserTimeoutEnabled(true);
+    lostClientChecks = connection.startLostClientChecks();
   }
 
   @Override
   public void close() {
     connection.releaseResponseBytes();
     drainer.removeExchange(this);
-    if (isEndless) {
+    if (lostClientChecks != null) {
       // The connection of a refused stream can carry further requests.
-      connection.setUserTimeoutEnabled(false);
+      lostClientChecks.cancel(false);
     }
   }
 

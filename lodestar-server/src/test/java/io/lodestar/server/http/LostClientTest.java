@@ -12,33 +12,42 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
+@Timeout(300)
 class LostClientTest {
   private static final int IPPROTO_IP = 0;
   private static final int IP_MINTTL = 21;
 
-  @Test
-  void quietStreamEndsOnceItsClientAcknowledgesNothing() throws Exception {
+  /** A backlog closes the receive window, so the kernel sends probes instead of retransmissions. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void quietStreamEndsOnceItsClientAcknowledgesNothing(int backlogBytes) throws Exception {
+    var backlogSent = new Semaphore(0);
     var failure = new CompletableFuture<IOException>();
     try (var endpoint =
             new HttpEndpoint(
                 new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofSeconds(5), 32);
         var client = SocketChannel.open(StandardProtocolFamily.INET)) {
-      endpoint.addHandler("/stream", call -> streamLines(call, failure));
+      endpoint.addHandler("/stream", call -> streamLines(call, backlogBytes, backlogSent, failure));
       endpoint.markStarted();
+      client.setOption(StandardSocketOptions.SO_RCVBUF, 4096);
       client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
       client.write(UTF_8.encode("GET /stream HTTP/1.1\r\n\r\n"));
       assertThat(client.read(ByteBuffer.allocate(1000))).isPositive();
+      backlogSent.acquire();
       assertThat(failure).isNotDone();
 
       // The socket drops every packet from now on, as if its machine were lost.
@@ -79,11 +88,55 @@ class LostClientTest {
     }
   }
 
+  @Test
+  void followedStreamSurvivesClosedReceiveWindow() throws Exception {
+    var clientTimeout = Duration.ofSeconds(5);
+    // It exceeds the client's receive buffer, and fits the server's send buffer.
+    byte[] backlog = "x".repeat(20_000).getBytes(UTF_8);
+    var streamEnd = new Semaphore(0);
+    try (var endpoint =
+            new HttpEndpoint(
+                new Address("127.0.0.1", 0), TransportConfig.DEFAULT, clientTimeout, 32);
+        var client = new Socket()) {
+      endpoint.addHandler(
+          "/stream",
+          call -> {
+            call.markEndless();
+            OutputStream body = call.openStream(200, "text/plain");
+            body.write(backlog);
+            body.flush();
+            streamEnd.acquireUninterruptibly();
+          });
+      endpoint.markStarted();
+      client.setReceiveBufferSize(4096);
+      client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
+      client
+          .getOutputStream()
+          .write("GET /stream HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+      assertThat(client.getInputStream().read()).isEqualTo('H');
+
+      // The intervals between the window probes grow beyond the timeout.
+      Thread.sleep(clientTimeout.multipliedBy(3));
+      streamEnd.release();
+
+      assertThat(client.getInputStream().readAllBytes()).asString(UTF_8).endsWith("\r\n0\r\n\r\n");
+    } finally {
+      streamEnd.release();
+    }
+  }
+
   /** The lines are too few to fill the send buffer, so no write blocks. */
-  private static void streamLines(HttpCall call, CompletableFuture<IOException> failure) {
+  private static void streamLines(
+      HttpCall call,
+      int backlogBytes,
+      Semaphore backlogSent,
+      CompletableFuture<IOException> failure) {
     call.markEndless();
     try {
       OutputStream body = call.openStream(200, "text/plain");
+      body.write(new byte[backlogBytes]);
+      body.flush();
+      backlogSent.release();
       while (true) {
         body.write(new byte[] {'\n'});
         body.flush();
