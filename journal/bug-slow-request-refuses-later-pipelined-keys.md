@@ -14,6 +14,10 @@ With over 16 KiB in flight, full reads keep invalidating the mark of a short rea
 - Accepting an empty socket between full reads has the same flaw, since a client that is still sending its backlog also leaves the socket empty at times.
 - Forgetting the delay after a fixed time [has applied writes twice before](bug-pipeline-accumulates-stalls.md).
 
-**Untried.** A receive window that stayed open during the delay would show that the gateway held nothing back at the client. The count of unread bytes cannot show that, because the kernel also charges each packet's overhead to the buffer.
+**Failed attempt.** A second developer (a model) ignored a delay if `TCP_INFO` showed, at its end, a receive window of at least 16 KiB, no data for 1 s and no unanswered packet. The gateway then held nothing back at the client.
+The test below passed. On real processes with `session.timeout=100s`, 22 of 5,673 later keys failed at a depth of 300. At a depth of 1,000 the window closes, and all 4,690 failed.
+
+The change was discarded, because it applied a write twice. With `session.timeout=10s`, a link was cut for 13 s during a scan that had further requests behind it. A repetition that was sent meanwhile arrived 27 s late, by retransmission.
+It applied again in both runs, and got status 504 in both runs without the change. An open window does not distinguish a client that has nothing to send from one that waits to retransmit.
 
 **Test.** `PipelineAgeTest.slowRequestDoesNotAgeRequestsSentAfterItsBacklog` is an expected failure.

@@ -31,6 +31,17 @@ The index manifest and the node's files have no limit of their own.
 
 Once, three real nodes with 1 GiB each took 20,000 keyed writes to a table with 1,000 random names of 128 characters on 4,000 buckets. After a kill of all nodes and the wipe of one, the repetitions got the same results.
 
+The limits on definitions leave room for the maxima of tables and buckets together. With 10,000 tables, and 500,000 buckets with 7 replicas on 750 nodes, these sizes were computed
+for random column names of 12 characters:
+
+| Columns of each table | Smallest heap | Compressed metadata, of 18 MiB |
+|---|---|---|
+| 45 | 482 MiB | 13.3 MiB |
+| 90 | 963 MiB | 17.5 MiB |
+| 120 | 1,283 MiB | 20.3 MiB, so it is refused with any heap |
+
+A dropped table counts only until its replicas are gone.
+
 ## What can still exceed a limit
 
 - The controller's parts add up to over 200 MiB only with all of them at their maxima and dozens of restores of 65,536 buckets. A replica then
