@@ -229,10 +229,13 @@ final class NumberText {
     return ascii.endsWith("-") ? "-" + ascii.substring(0, ascii.length() - 1) : ascii;
   }
 
-  /** A number cannot mix the two kinds of group separator, so 1 234,560 has a decimal comma. */
+  /**
+   * A number cannot mix the two kinds of group separator, so 1 234,560 has a decimal comma. So has
+   * 1,234e5, since a mantissa's only separator is the decimal one.
+   */
   private static Pattern compileSyntax(char groupSeparator, char decimalSeparator) {
     return Pattern.compile(
-        "(?<integer>[+-]?(?:\\d*|[1-9]\\d{0,2}(?:(?:["
+        "(?<integer>[+-]?(?:\\d*|[1-9]\\d{0,2}(?![.,]\\d{3}[eE])(?:(?:["
             + groupSeparator
             + "]\\d{3})+|(?:["
             + NEUTRAL_GROUP_SEPARATORS

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Collections2;
+import io.lodestar.cli.load.InputOptions.DecimalSeparator;
 import io.lodestar.cli.load.InputOptions.Dialect;
 import io.lodestar.cli.sql.EmbeddedDatabase;
 import io.lodestar.client.Row;
@@ -45,6 +46,9 @@ class AmbiguousInputTest {
       DOUBLE | 1.234 2,50 1.234,50   | 1234.0 2.5 1234.5
       DOUBLE | 1,234 2.50 1.234      | 1234.0 2.5 1.234
       DOUBLE | 1.234 5.678 -0.0      | 1.234 5.678 -0.0
+      DOUBLE | 1,234e-05 7,125       | 1.234E-5 7.125
+      DOUBLE | -6,022E+03 12,345E3   | -6022.0 12345.0
+      DOUBLE | 1.234e3 1,234.5e1     | 1234.0 12345.0
       INT    | 1.234 1.234.567       | 1234 1234567
       DATE   | 01.02.2027 13.02.2027 | 2027-02-01 2027-02-13
       """)
@@ -71,6 +75,15 @@ class AmbiguousInputTest {
     assertThatThrownBy(() -> readRows("v " + type, "id\tv\n1\t" + texts.replace(" ", "\n1\t")))
         .hasMessageContaining(message);
     assertThat(rows).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"COMMA | 1.500e-03", "POINT | 1,500e-03"})
+  void refusesTheOtherDecimalSeparatorBeforeAnExponent(DecimalSeparator separator, String text) {
+    options.decimalSeparator = separator;
+    assertThatThrownBy(() -> readRows("v DOUBLE", "id\tv\n1\t" + text)).hasMessageContaining(text);
   }
 
   @Test
