@@ -1,12 +1,15 @@
 package io.lodestar.client.internal.query;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import com.google.common.collect.Maps;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanPlan;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.TableScan;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.Timestamps;
@@ -59,27 +62,48 @@ public record ScanQuery(
     if (buckets == null) {
       return applyPosition(scan).plan();
     }
-    buckets.forEach(table.getInfo()::checkBucket);
-    TablePosition end = applyPosition(table.newScan()).plan().getEndOffsets();
-    buckets.forEach(
-        bucket ->
-            checkArgument(end.containsKey(bucket), "position '%s' lacks bucket %s", asOf, bucket));
-    return scan.asOfEndOffsets(end.selectBuckets(buckets)).plan();
+    buckets.forEach(table.refreshInfo()::checkBucket);
+    return scan.asOfEndOffsets(findEndOffsets(getContext(table), buckets)).plan();
+  }
+
+  /** Needs no leader of another bucket than {@code selected}. */
+  private TablePosition findEndOffsets(TableContext table, List<Integer> selected) {
+    if (asOf != null && !Positions.isTime(asOf)) {
+      TablePosition end = parseEndOffsets(asOf);
+      end.keySet().forEach(table.getInfo()::checkBucket);
+      selected.forEach(
+          bucket ->
+              checkArgument(
+                  end.containsKey(bucket), "position '%s' lacks bucket %s", asOf, bucket));
+      return end.selectBuckets(selected);
+    }
+    var finder = new OffsetFinder(table);
+    List<Integer> distinct = selected.stream().distinct().toList();
+    return table
+        .getClient()
+        .await(
+            () ->
+                asOf == null
+                    ? finder.findEndOffsets(distinct)
+                    : finder.findOffsetsAsOf(
+                        distinct, Timestamps.toMicros(Timestamps.parseArgument(asOf))));
   }
 
   private TableScan applyPosition(TableScan scan) {
     if (asOf == null) {
       return scan;
     }
-    if (Positions.isTime(asOf)) {
-      return scan.asOfTime(Timestamps.parseArgument(asOf));
-    }
-    TablePosition position = Positions.parseOffsets(asOf, "an ISO 8601 time");
+    return Positions.isTime(asOf)
+        ? scan.asOfTime(Timestamps.parseArgument(asOf))
+        : scan.asOfEndOffsets(parseEndOffsets(asOf));
+  }
+
+  private static TablePosition parseEndOffsets(String text) {
+    TablePosition position = Positions.parseOffsets(text, "an ISO 8601 time");
     // A position that a stream returned names its table, and its offsets are exclusive.
-    return scan.asOfEndOffsets(
-        position.getTableUuid() != null
-            ? position
-            : position.withOffsets(Maps.transformValues(position, offset -> offset + 1)));
+    return position.getTableUuid() != null
+        ? position
+        : position.withOffsets(Maps.transformValues(position, offset -> offset + 1));
   }
 
   /** {@code onStart} runs once the scan is admitted. */
