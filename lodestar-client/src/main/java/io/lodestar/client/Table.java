@@ -16,6 +16,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.KeyIds;
 import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.UnknownColumnException;
 import java.util.ArrayList;
@@ -269,11 +270,37 @@ public final class Table {
     try {
       dispatcher.submit(List.of(applyWithSchema(encoder)));
     } catch (IllegalArgumentException e) {
-      future.completeExceptionally(newRejection(e));
+      if (e instanceof UnknownColumnException
+          && !context.getClient().getEnvironment().isBlockingAllowed()) {
+        context
+            .joinNextRefresh()
+            .whenComplete(
+                (info, cause) ->
+                    future.completeExceptionally(
+                        cause == null
+                            ? findRejection(info.schema(), encoder)
+                            : FutureFailures.unwrapFailure(cause)));
+      } else {
+        future.completeExceptionally(newRejection(e));
+      }
     } catch (LodestarException e) {
       future.completeExceptionally(e);
     }
     return future;
+  }
+
+  /** A request that has become valid is not sent, since later writes may have overtaken it. */
+  private RuntimeException findRejection(Schema refreshed, Function<Schema, Request> encoder) {
+    try {
+      var unused = applyToRefreshedSchema(refreshed, encoder);
+      return new LodestarException(
+          ErrorCode.UNAVAILABLE,
+          "the request names a new column, and an event loop cannot wait for the schema; submit it again");
+    } catch (IllegalArgumentException e) {
+      return newRejection(e);
+    } catch (RuntimeException e) {
+      return e;
+    }
   }
 
   private <T> T await(Supplier<CompletableFuture<T>> call) {

@@ -267,6 +267,29 @@ class RetryTest {
   }
 
   @Test
+  void writeOfAddedColumnOnEventLoopSucceedsWhenSubmittedAgain() {
+    cluster.table =
+        cluster.table.withSchema(FakeCluster.SCHEMA.withColumn(Column.parse("price BIGINT")));
+    cluster.metadataVersion++;
+    Write write = Write.upsert(Row.of("id", 1).withValue("stock", 1).withValue("price", 1));
+
+    assertThat(awaitFailure(table.writeAsync(write)).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.appliedIds).isEmpty();
+
+    await(table.writeAsync(write));
+    assertThat(cluster.appliedIds).containsExactly(1L);
+  }
+
+  @Test
+  void closeFailsWriteThatWaitsForTheSchema() {
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.setNodeState(nodeId, NodeState.PAUSED));
+    var result = table.writeAsync(Write.upsert(Row.of("id", 1).withValue("price", 1)));
+    cluster.runFor(Duration.ofMillis(10));
+    client.close();
+    assertThat(awaitFailure(result)).hasMessage("the client is closed");
+  }
+
+  @Test
   void blockingCallOnEventLoopThrowsBeforeItWrites() {
     assertThatThrownBy(() -> table.upsertRow(Row.of("id", 1)))
         .isInstanceOf(IllegalStateException.class);

@@ -17,6 +17,7 @@ import io.lodestar.core.rpc.Empty;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,10 +160,20 @@ public final class TableContext {
 
   /** Fetches the current definition and routing. */
   public CompletableFuture<TableInfo> refreshInfo() {
+    return startOnLoop(refresher::refreshInfo);
+  }
+
+  /** Like {@link #refreshInfo}, for callers that are too many to fetch once each. */
+  public CompletableFuture<TableInfo> joinNextRefresh() {
+    return client.failOnClose(
+        startOnLoop(refresher::joinNextRefresh), ClientContext::newClosedException);
+  }
+
+  private CompletableFuture<TableInfo> startOnLoop(Supplier<CompletableFuture<TableInfo>> refresh) {
     if (client.isClosed()) {
       return CompletableFuture.failedFuture(ClientContext.newClosedException());
     }
-    return CompletableFuture.supplyAsync(refresher::refreshInfo, client.getLoop())
+    return CompletableFuture.supplyAsync(refresh, client.getLoop())
         .thenCompose(Function.identity());
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the routing and definition of an open table. On the event loop only. */
 final class TableRefresher {
@@ -25,6 +26,8 @@ final class TableRefresher {
   private final TableDefinition definition;
   private boolean refreshing;
   private long lastRefreshNanos;
+  private CompletableFuture<?> currentSharedRefresh = completedFuture(true);
+  private @Nullable CompletableFuture<TableInfo> nextSharedRefresh;
 
   TableRefresher(ClientContext client, TableContext table, TableDefinition definition) {
     this.client = client;
@@ -35,6 +38,24 @@ final class TableRefresher {
 
   CompletableFuture<TableInfo> refreshInfo() {
     return fetchRouting(true).thenCompose(unused -> fetchUnconfirmedColumns());
+  }
+
+  /** Concurrent callers share one refresh, which starts after they all arrived. */
+  CompletableFuture<TableInfo> joinNextRefresh() {
+    if (nextSharedRefresh == null) {
+      nextSharedRefresh =
+          currentSharedRefresh
+              .handle((unused, cause) -> true)
+              .thenComposeAsync(
+                  unused -> {
+                    nextSharedRefresh = null;
+                    CompletableFuture<TableInfo> refresh = refreshInfo();
+                    currentSharedRefresh = refresh;
+                    return refresh;
+                  },
+                  client.getLoop());
+    }
+    return nextSharedRefresh;
   }
 
   CompletableFuture<TableInfo> fetchPlacement(AdminRpcs.PlacementQuery query) {
