@@ -155,13 +155,16 @@ final class Leadership {
     List<Integer> nodeIds =
         getMetadata().getMembers().stream().map(member -> member.info().id()).toList();
     distributor.answerAllHeartbeats();
-    return pollNodes(
-            () ->
-                nodeIds.stream()
-                    .allMatch(
-                        nodeId ->
-                            tracker.hasReportedSince(nodeId, startNanos)
-                                || !tracker.mayBeLive(nodeId)))
+    BooleanSupplier isComplete =
+        () ->
+            nodeIds.stream()
+                .allMatch(
+                    nodeId ->
+                        tracker.hasReportedSince(nodeId, startNanos)
+                            || tracker.isKnownDown(nodeId));
+    return pollNodes(isComplete)
+        // A stall of this node can use up the first timeout.
+        .thenCompose(hasCompleted -> hasCompleted ? completedFuture(true) : pollNodes(isComplete))
         .thenApply(
             _ -> {
               checkLeading();

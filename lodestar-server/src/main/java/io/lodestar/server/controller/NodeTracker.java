@@ -48,9 +48,17 @@ public final class NodeTracker {
   private final Map<Integer, Long> tableDiscoveryNanos = new HashMap<>();
   private long livenessTimeoutNanos;
 
+  /** The last arrival of any node's report. */
+  private long lastArrivalNanos;
+
+  /** The arrival that ended the last stall. */
+  private long stallEndNanos;
+
   public NodeTracker(EventLoop loop, ClusterMetadata metadata) {
     this.loop = loop;
     creationNanos = loop.getNanoTime();
+    lastArrivalNanos = creationNanos;
+    stallEndNanos = creationNanos;
     updateMetadata(metadata);
   }
 
@@ -103,6 +111,18 @@ public final class NodeTracker {
   /** Returns whether a node is live, or has not had the time to find this leader yet. */
   boolean mayBeLive(int nodeId) {
     return getSilenceNanos(nodeId) <= livenessTimeoutNanos;
+  }
+
+  /** Returns whether a node was silent for a liveness timeout in which this node did not stall. */
+  boolean isKnownDown(int nodeId) {
+    return !mayBeLive(nodeId)
+        && !isStalled()
+        && loop.getNanoTime() - stallEndNanos > livenessTimeoutNanos;
+  }
+
+  /** This node also reports to itself, so only its own stall delays all reports. */
+  private boolean isStalled() {
+    return loop.getNanoTime() - lastArrivalNanos > livenessTimeoutNanos / 2;
   }
 
   long getSilenceNanos(int nodeId) {
@@ -198,6 +218,10 @@ public final class NodeTracker {
     int nodeId = report.node().id();
     session.report = report;
     session.arrivalNanos = loop.getNanoTime();
+    if (isStalled()) {
+      stallEndNanos = session.arrivalNanos;
+    }
+    lastArrivalNanos = session.arrivalNanos;
     for (long groupId : former) {
       session.ledGroups.remove(groupId);
       ReportedLeader known = leaders.get(groupId);

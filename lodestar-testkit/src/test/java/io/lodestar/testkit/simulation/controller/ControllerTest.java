@@ -257,6 +257,26 @@ class ControllerTest {
         .hasMessageContaining("another call has changed node 4");
   }
 
+  /** The pause begins before the request arrives, or during the probe of the nodes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void createsTableDespitePauseOfAllNodes(long seed) {
+    startCluster(seed, 3);
+    admin.createTable("first", 1);
+    for (int index = 0; index < 20; index++) {
+      CompletableFuture<TableInfo> creation =
+          admin.getClient().getAdmin().createTableAsync(createSpec("stock" + index, 1));
+      simulation.runFor(Duration.ofNanos(index * 200_000L));
+
+      cluster.getNodes().forEach(node -> node.getProcess().pause());
+      simulation.runFor(Duration.ofSeconds(4));
+      cluster.getNodes().forEach(node -> node.getProcess().resume());
+
+      assertThat(admin.await(creation).replicaCount()).isEqualTo(3);
+      cluster.awaitHealthy();
+    }
+  }
+
   @Test
   void namesCauseOfRefusedRequests() {
     startCluster(1, 3);
