@@ -57,6 +57,8 @@ class UnsafeOptionsIT {
   /** The last order. Each query maps it to a row with the same id. */
   private static final Row LAST_ROW = createRow(9, 9);
 
+  private static final Row UNEXPIRED_ROW = createRow(8, Integer.MAX_VALUE);
+
   private static final Set<Integer> RECORDED_IDS = ConcurrentHashMap.newKeySet();
 
   private static TestCluster cluster;
@@ -853,7 +855,7 @@ class UnsafeOptionsIT {
 
     deleteOrderAfterExpiry(2);
 
-    assertThat(drainJob(job)).containsOnly(FIRST_ROW, createRow(3, 3), LAST_ROW);
+    assertThat(drainJob(job)).containsOnly(FIRST_ROW, createRow(3, 3), UNEXPIRED_ROW, LAST_ROW);
   }
 
   @Test
@@ -1200,7 +1202,7 @@ class UnsafeOptionsIT {
 
     deleteOrderAfterExpiry(2);
 
-    assertThat(drainJob(job)).containsOnly(FIRST_ROW, LAST_ROW);
+    assertThat(drainJob(job)).containsOnly(FIRST_ROW, UNEXPIRED_ROW, LAST_ROW);
   }
 
   /** With the hint, Flink does not merge the sinks. */
@@ -1320,11 +1322,19 @@ class UnsafeOptionsIT {
 
   /**
    * Writes an order whose {@code sku} is its expiry in epoch seconds, and deletes it after that.
+   * {@link #UNEXPIRED_ROW} follows it, and shows that the statement for such orders has read it.
    */
   private void deleteOrderAfterExpiry(int id) {
     int expirySecond = Math.toIntExact(Instant.now().getEpochSecond() + 2);
     orders.upsertRow(createRow(id, expirySecond));
-    waitForSinkRow(id);
+    orders.upsertRow(UNEXPIRED_ROW);
+    waitForSinkRow(8);
+    // Both statements drop an order that expires between their evaluations of NOW().
+    assertThat(
+            sink.lookupRow(Row.of("id", id)).isPresent()
+                || expirySecond <= Instant.now().getEpochSecond())
+        .as("the order is in the sink or has expired")
+        .isTrue();
     Polling.waitUntil(
         "the order has expired", TIMEOUT, () -> expirySecond < Instant.now().getEpochSecond());
     orders.deleteRow(Row.of("id", id));
