@@ -7,4 +7,6 @@ Status: fixed.
 - **Cause:** That fix matched the spelling of the type in the query. So did the search for `BLOB`: an alias of it, `"BLOB"` and `BLOB ARRAY` kept the escapes of an export.
 - **Fix:** `JsonInputs` has DuckDB normalize each declared type first. A macro can name a type that is created later. Its value is then only cast, so text that is no `BLOB` literal is an error and nothing is rounded.
 - **Test:** In `SqlAndImportIT`, all cases of `keepsADecimalOfANamedTypeBesideJsonBytes`, `unescapesJsonBytesOfANamedType` and `neverRoundsAJsonDecimalInAMacroThatPrecedesItsType` fail without the fix. The original case passes on real processes.
-- **Cost:** One prepared statement for each declared column. The aliases in a column with bytes are resolved when a view or macro is created, so it does not follow a later `CREATE OR REPLACE TYPE`, and an alias of `BLOB` that is created after the macro is not unescaped.
+- **Cost:** One prepared statement for each declared column. In a view or macro, a column with `BLOB` beside an alias refuses text that is no `BLOB` literal. A column whose bytes come only from an alias keeps the definitions from when the view or macro was created.
+  With an alias of `BLOB`, as with `BLOB` itself, `CALL read_json` and the virtual column `filename` fail.
+- **A regression of this fix,** found by another independent tester (a model): a view or macro kept a type that was replaced later, and rounded 1.2345 to 1.23. It now keeps the declared spelling. Both cases of `followsAReplacedTypeBesideJsonBytes` fail without that.

@@ -14,3 +14,6 @@ Status: open.
 - **Reverted attempt:** Inferring the meaning of `""` in a first pass, which [dropped a row and misread other files](bug-sql-copy-misreads-csv.md). The first version of the JSON fixes was reverted with it. That version also failed on fixed-size arrays, and its import was not atomic.
 - **Test:** In `SqlAndImportIT`, `importsEmptyValuesOfAnExportedDatabase` covers the first fix. `keepsBytesThroughAJsonDatabaseExport`, `keepsNestedBytesThroughJson`, `unescapesNestedBytesInReadJson` and `unescapesJsonBytesInExplainAnalyze` fail without the JSON fixes. `rollsBackAJsonDatabaseImport` checks that the import stays atomic. `keepsBytesThroughCsv` and `keepsAnEmptyStringThroughReadCsv` are the expected failures.
 - **Cost:** These statements store the rows of a JSON file twice if the table has bytes. The profile of `EXPLAIN ANALYZE` then describes the `INSERT` from the temporary table, without the reading of the file.
+
+An independent tester (a model) of the JSON fixes also saw bytes stay escaped where the text of the statement does not show their type: inside `query('...')`, with a parameter as the type, and with an alias of `BLOB` that a macro resolves later.
+The rewrite cannot see those. `SqlAndImportIT.unescapesJsonBytesOfAnIndirectType` is the expected failure.

@@ -153,7 +153,7 @@ final class JsonInputs {
   }
 
   /** Wraps each scan that declares a BLOB column, as in {@code columns = {code: 'BLOB'}}. */
-  private SqlText rewriteScans(SqlText statement) {
+  private SqlText rewriteScans(SqlText statement) throws SQLException {
     Map<Integer, String> replacements = new HashMap<>();
     for (int index = 0; index < statement.tokens().size(); index++) {
       Token function = statement.getToken(index);
@@ -174,11 +174,14 @@ final class JsonInputs {
           continue;
         }
         String declaredType = statement.getToken(typeIndex).getContent();
-        String type = normalizeType(declaredType);
+        String type =
+            storesQuery(statement) && hasBytesBesideAlias(declaredType)
+                ? null
+                : normalizeType(declaredType);
         String textType = replaceBytesType(type == null ? declaredType : type);
         if (textType != null) {
           String name = CsvScans.quoteName(statement.getToken(typeIndex - 2).getContent());
-          // A macro can precede its type, which may be a wide number that to_json would round.
+          // An alias that is defined or replaced later may be a wide number, which to_json rounds.
           String value =
               type == null
                   ? "CAST(%s AS %s)".formatted(name, declaredType)
@@ -194,6 +197,33 @@ final class JsonInputs {
       }
     }
     return statement.withTokens(0, replacements);
+  }
+
+  private static boolean storesQuery(SqlText statement) {
+    int kindIndex = statement.findOuterToken("VIEW", "MACRO", "FUNCTION", "TABLE", "AS");
+    return statement.getToken(0).isAnyOf("CREATE")
+        && statement.getToken(kindIndex).isAnyOf("VIEW", "MACRO", "FUNCTION");
+  }
+
+  /** Returns whether {@code type} spells out BLOB, and has the name of a user's type. */
+  private boolean hasBytesBesideAlias(String type) throws SQLException {
+    if (replaceBytesType(type) == null) {
+      return false;
+    }
+    List<Token> tokens = SqlText.splitScript(type).getFirst().tokens();
+    try (PreparedStatement query =
+        database
+            .getConnection()
+            .prepareStatement("SELECT type_name FROM duckdb_types() WHERE NOT internal")) {
+      ResultSet names = query.executeQuery();
+      while (names.next()) {
+        String name = names.getString(1);
+        if (tokens.stream().anyMatch(token -> token.getContent().equalsIgnoreCase(name))) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   /** Returns DuckDB's spelling of {@code type}, without aliases, or null if it is undefined. */

@@ -8,11 +8,15 @@ import java.util.regex.Pattern;
 
 /**
  * Escapes every byte of a BLOB in exported CSV and JSON. DuckDB leaves printable bytes as they are,
- * which an import would take for base64. Both read the fully escaped form.
+ * which an import would take for base64. Both read the fully escaped form. A wide decimal without
+ * integer digits becomes a string, since DuckDB writes .5, which is no JSON number.
  */
 final class TextExports {
   private static final Pattern RAW_FORMAT =
       Pattern.compile("(?i)FORMAT\\W+blob\\b|\\.blob(\\.\\w+)?'");
+
+  private static final Pattern WIDE_FRACTION_TYPE =
+      Pattern.compile("DECIMAL\\((1[6-9]|[23]\\d),\\1\\)");
 
   private TextExports() {}
 
@@ -25,24 +29,26 @@ final class TextExports {
     String query = statement.getExportedQuery();
     String target = statement.getText(targetIndex, statement.tokens().size());
     var selectList = new StringJoiner(", ");
-    boolean hasBytes = false;
+    boolean hasRewrite = false;
     try (PreparedStatement prepared =
         database.getConnection().prepareStatement("FROM (" + query + ")")) {
       ResultSetMetaData columns = prepared.getMetaData();
       for (int number = 1; number <= columns.getColumnCount(); number++) {
-        boolean isBytes = columns.getColumnTypeName(number).equals("BLOB");
-        hasBytes |= isBytes;
-        selectList.add(
-            (isBytes
-                    ? "regexp_replace(hex(#%d), '..', '\\\\x\\0', 'g')".formatted(number)
-                    : "#" + number)
-                + " AS "
-                + CsvScans.quoteName(columns.getColumnLabel(number)));
+        String type = columns.getColumnTypeName(number);
+        String value = "#" + number;
+        if (type.equals("BLOB")) {
+          value = "regexp_replace(hex(%s), '..', '\\\\x\\0', 'g')".formatted(value);
+          hasRewrite = true;
+        } else if (WIDE_FRACTION_TYPE.matcher(type).matches()) {
+          value += "::VARCHAR";
+          hasRewrite = true;
+        }
+        selectList.add(value + " AS " + CsvScans.quoteName(columns.getColumnLabel(number)));
       }
     } catch (SQLException _) {
       // The statement fails when it runs.
     }
-    return !hasBytes
+    return !hasRewrite
             || RAW_FORMAT.matcher(target).find()
             || ParquetExports.writesParquet(database, statement, targetIndex + 1)
         ? statement

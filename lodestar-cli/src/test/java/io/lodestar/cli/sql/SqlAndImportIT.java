@@ -618,6 +618,71 @@ class SqlAndImportIT {
     assertThat(runCommand("sql", script).expectExitCode(2).err()).contains("Invalid byte");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW prices AS", "MACRO prices() AS TABLE"})
+  void followsAReplacedTypeBesideJsonBytes(String definition, @TempDir Path input)
+      throws IOException {
+    Path file =
+        Files.writeString(input.resolve("v.json"), "{\"v\": {\"code\": \"a\", \"price\": 1.2345}}");
+    String script =
+        "CREATE TYPE money AS DECIMAL(10,2); CREATE TEMP %s FROM read_json('%s', columns = {v: 'STRUCT(code BLOB, price money)'}); CREATE OR REPLACE TYPE money AS DECIMAL(10,4); SELECT v.price::VARCHAR AS price FROM prices%s"
+            .formatted(definition, file, definition.startsWith("VIEW") ? "" : "()");
+
+    assertThat(runQuery(script).getField("price")).containsExactly("1.2345");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16, 18, 38})
+  void exportsAWideFractionAsValidJson(int scale, @TempDir Path output) {
+    String fraction = "1".repeat(scale - 1) + "7";
+    String script =
+        "CREATE TABLE saved AS SELECT '-0.%1$s'::DECIMAL(%2$d,%2$d) AS rate; COPY saved TO '%3$s'; DELETE FROM saved; COPY saved FROM '%3$s'; SELECT rate::VARCHAR AS rate FROM saved"
+            .formatted(fraction, scale, output.resolve("rates.json"));
+
+    assertThat(runQuery(script).getField("rate"))
+        .singleElement()
+        .asString()
+        .matches("-0?\\." + fraction);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "sql-json-changes-wide-decimals",
+      symptom = "the amount.*1234567890123456.80")
+  void keepsAWideDecimalThroughJson(@TempDir Path output) {
+    String script =
+        "CREATE TABLE saved AS SELECT 1234567890123456.78::DECIMAL(18,2) AS amount; COPY saved TO '%1$s'; DELETE FROM saved; COPY saved FROM '%1$s'; SELECT amount::VARCHAR AS amount FROM saved"
+            .formatted(output.resolve("amounts.json"));
+
+    assertThat(runQuery(script).getField("amount"))
+        .as("the amount")
+        .containsExactly("1234567890123456.78");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-json-changes-wide-decimals", symptom = "the export.*\\[\\.50")
+  void exportsANestedWideFractionAsValidJson(@TempDir Path output) {
+    Path file = output.resolve("rates.json");
+    runQuery("COPY (SELECT [0.5::DECIMAL(18,18)] AS rates) TO '%s'".formatted(file));
+
+    assertThat(file).content().as("the export").doesNotContain("[.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT hex(v) AS code FROM query('FROM read_json(''%s'', columns = {v: ''BLOB''})')",
+        "CREATE MACRO read_codes(path) AS TABLE FROM read_json(path, columns = {v: 'code'}); CREATE TYPE code AS BLOB; SELECT hex(v) AS code FROM read_codes('%s')"
+      })
+  @ExpectedFailure(bug = "sql-text-round-trip-changes-values", symptom = "the bytes.*415C784646")
+  void unescapesJsonBytesOfAnIndirectType(String script, @TempDir Path input) throws IOException {
+    Path file = Files.writeString(input.resolve("codes.json"), "{\"v\": \"A\\\\xFF\"}");
+
+    assertThat(runQuery(script.formatted(file)).getField("code"))
+        .as("the bytes")
+        .containsExactly("41FF");
+  }
+
   private void checkJsonAmount(Path input, String setup, String field, String type)
       throws IOException {
     Path file = input.resolve("nested.json");
