@@ -75,8 +75,11 @@ final class WalRecovery {
     WalId.Value walId = segments.isEmpty() ? null : files.getWalId().readId();
     boolean isUpgrade = walId == null && !segments.isEmpty();
     Witness.State stateAtPath = witness.read();
+    boolean isConfirmedAtPath = stateAtPath != null && isConfirmedBy(stateAtPath);
+    boolean isRollbackAtNewPath =
+        isUpgrade && isConfirmedAtPath && witness.isNewerThanUpgradedRuns();
     Witness.State ownState =
-        stateAtPath != null && isConfirmedBy(stateAtPath)
+        isConfirmedAtPath
             ? stateAtPath
             : witness.readStateById(isUpgrade ? witness.readUpgradedId() : walId);
     Witness.State end =
@@ -97,7 +100,10 @@ final class WalRecovery {
         !isIntact
             || isBehind
             // A confirmed WAL without an id is the result of a rollback.
-            || (isUpgrade && !isConfirmed && witness.hasClientWriteSinceUpgrade())
+            || (isUpgrade
+                && !isConfirmed
+                && !isRollbackAtNewPath
+                && witness.hasClientWriteSinceUpgrade())
             || (walId != null && end != null && witness.lacksClientWrite(walId, end));
     long provenStartId = !hasLostData && state != null && isConfirmed ? state.startId() : 0;
     if (hasLostData) {
@@ -119,7 +125,8 @@ final class WalRecovery {
     if (isUpgrade && provenStartId != 0) {
       witness.recordUpgrade(newId);
     }
-    Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement);
+    Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement || isRollbackAtNewPath);
+    witness.recordWitnessNames();
     if (walId != null) {
       witness.recordKnownClientWrite(walId, startId);
     }
