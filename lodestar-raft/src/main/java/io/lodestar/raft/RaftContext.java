@@ -45,6 +45,11 @@ public interface RaftContext {
   /** Returns false while the state machine cannot serve requests, as during an index rebuild. */
   boolean canServe();
 
+  /** Returns true while the state machine would delay writes if this replica became the leader. */
+  default boolean wouldDelayWrites() {
+    return false;
+  }
+
   /** Returns false while the disk is slow or nearly full, so that another replica should lead. */
   boolean isDiskHealthy();
 

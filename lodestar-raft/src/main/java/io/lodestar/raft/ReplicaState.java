@@ -138,7 +138,12 @@ final class ReplicaState {
     if (!context.canServe() || lacksCommittedEntries) {
       return Readiness.LOG_ONLY;
     }
-    return canServePromptly(commitIndex) ? Readiness.READY : Readiness.DEGRADED;
+    // A move promotes its learner only when that is ready, so the former replica serves meanwhile.
+    boolean isWaitingLearner =
+        context.wouldDelayWrites() && membership.getLatest().learners().contains(selfId);
+    return canServePromptly(commitIndex) && !isWaitingLearner
+        ? Readiness.READY
+        : Readiness.DEGRADED;
   }
 
   /** Returns false if a leader that must first apply up to {@code index} would delay requests. */

@@ -9,6 +9,7 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Snapshot;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
@@ -451,6 +452,13 @@ public final class Bucket implements StateMachine {
   }
 
   @Override
+  public void onConfigurationCommitted(Configuration configuration) {
+    if (configuration.learners().contains(replica.getNodeId())) {
+      context.listener().onLearnerCommitted(changelog);
+    }
+  }
+
+  @Override
   public int prepareEntry() {
     return leader == null ? 0 : leader.prepareEntry();
   }
@@ -486,6 +494,11 @@ public final class Bucket implements StateMachine {
   @Override
   public boolean isReady() {
     return (dropped || rows.isReady()) && !diverged;
+  }
+
+  @Override
+  public boolean wouldDelayWrites() {
+    return historyGuard.isWithinReportTimeout();
   }
 
   @Override

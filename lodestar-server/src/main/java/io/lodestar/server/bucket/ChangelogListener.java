@@ -13,6 +13,9 @@ public interface ChangelogListener {
    */
   default void onChanges(Changelog changelog, ChangeBatch batch) {}
 
+  /** Called for each committed configuration in which this replica is a learner. */
+  default void onLearnerCommitted(Changelog changelog) {}
+
   /** Called after {@link Changelog#isLeader} changed. */
   default void onLeadershipChange(Changelog changelog) {}
 

@@ -39,7 +39,7 @@ public final class HistoryGuard {
 
   private boolean isReopened;
 
-  /** Whether this new replica leads with a log from a peer, and did so before it knew history. */
+  /** Whether this new replica leads with a log from a peer, and did so before its comparison. */
   private boolean leadsCopiedLog;
 
   private boolean hasReadFailed;
@@ -113,6 +113,7 @@ public final class HistoryGuard {
   public void reportHistory(TieredEnd end) {
     if (history == null) {
       firstEndOffset = Math.max(end.offset(), bucket.getEndOffset());
+      replica.onStateMachineChanged();
     }
     if (history == null || end.offset() >= history.offset()) {
       history = end;
@@ -127,14 +128,21 @@ public final class HistoryGuard {
     }
     boolean isComparing =
         awaitsFirstRead()
-            ? loop.getNanoTime() - reportDeadlineNanos < 0
+            ? isWithinReportTimeout()
             : isInherited() && isReading && comparison == Comparison.UNKNOWN;
     return isComparing ? "the leader is comparing its log with history" : null;
   }
 
+  /**
+   * Returns whether history is unknown, and neither a failed read nor the timeout ends the wait.
+   */
+  public boolean isWithinReportTimeout() {
+    return history == null && !hasReadFailed && loop.getNanoTime() - reportDeadlineNanos < 0;
+  }
+
   /** The first leader of a new table has no {@code hasPredecessor}, and need not wait. */
   void onLeadershipGained(boolean hasPredecessor) {
-    leadsCopiedLog = !isReopened && hasPredecessor && history == null;
+    leadsCopiedLog = !isReopened && hasPredecessor && comparison == Comparison.UNKNOWN;
     compareLog();
   }
 

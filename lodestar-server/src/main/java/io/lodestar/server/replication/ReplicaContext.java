@@ -144,6 +144,11 @@ final class ReplicaContext implements RaftContext {
     return machine.isReady() && !machine.isOutOfSpace();
   }
 
+  @Override
+  public boolean wouldDelayWrites() {
+    return replica.getStateMachine().wouldDelayWrites();
+  }
+
   /** The controller's entries are small, and no WAL is freed unless it publishes history. */
   @Override
   public boolean isOutOfSpace() {

@@ -98,6 +98,11 @@ public interface StateMachine {
     return true;
   }
 
+  /** Returns true while writes would wait if this replica led. No move completes meanwhile. */
+  default boolean wouldDelayWrites() {
+    return false;
+  }
+
   /**
    * Returns true while nothing can be applied until the disk has free space. A follower then stops
    * appending, because its log would take that space, and a leader hands over. Call {@link

@@ -27,6 +27,11 @@ final class ChangelogListeners implements ChangelogListener {
   }
 
   @Override
+  public void onLearnerCommitted(Changelog changelog) {
+    listeners.forEach(listener -> listener.onLearnerCommitted(changelog));
+  }
+
+  @Override
   public void onLeadershipChange(Changelog changelog) {
     listeners.forEach(listener -> listener.onLeadershipChange(changelog));
   }

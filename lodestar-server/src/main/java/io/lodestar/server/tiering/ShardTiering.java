@@ -103,6 +103,13 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   }
 
   @Override
+  public void onLearnerCommitted(Changelog changelog) {
+    if (changelog.getHistoryGuard().isWithinReportTimeout()) {
+      requestTieredEnd(changelog);
+    }
+  }
+
+  @Override
   public void onLeadershipChange(Changelog changelog) {
     buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
@@ -180,7 +187,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         .thenAccept(timestamp -> loop.execute(() -> callback.accept(timestamp)));
   }
 
-  /** Writes wait for this answer, which the next poll would give only after up to a second. */
+  /** Writes or a move wait for this answer, which the next poll would give up to a second later. */
   private void requestTieredEnd(Changelog changelog) {
     TableInfo table = changelog.getTable();
     int[] buckets = {changelog.getBucket()};

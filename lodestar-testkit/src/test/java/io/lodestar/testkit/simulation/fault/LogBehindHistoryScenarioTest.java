@@ -250,9 +250,6 @@ class LogBehindHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "drain-stalls-writes-during-blob-outage",
-      symptom = "the longest write during the drain.*to be less than")
   void drainDelaysNoWriteDuringBlobOutageAfterControllerRestart() {
     var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of("tiering.interval", "60s"));
     var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 1));
