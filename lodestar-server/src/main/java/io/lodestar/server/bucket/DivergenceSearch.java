@@ -31,12 +31,8 @@ final class DivergenceSearch {
     this.history = history;
     this.isCancelled = isCancelled;
     this.callback = callback;
-    // After a restart, served changes look like a deposed leader's tail. Such a tail normally
-    // precedes its successor's changes, so a log that ends after history counts as served.
     long servedEndOffset =
-        changelog.getLastTimestampMicros() > history.timestampMicros()
-            ? changelog.getEndOffset()
-            : changelog.getHistoryGuard().getServedEndOffset();
+        changelog.getHistoryGuard().getServedEndOffset(history.timestampMicros());
     endOffset = Math.min(servedEndOffset, Math.min(history.offset(), history.commonEndOffset()));
   }
 

@@ -55,6 +55,12 @@ public final class HistoryGuard {
 
   private int unservedEpoch = -1;
 
+  /** The entries up to this one count as served by an earlier process, committed or not. */
+  private long assumedServedIndex;
+
+  /** Whether history has equaled this log in this process, so that no other disks wrote it. */
+  private boolean hasMatchedHistory;
+
   HistoryGuard(Bucket bucket, BucketContext context) {
     this.bucket = bucket;
     loop = context.loop();
@@ -80,6 +86,10 @@ public final class HistoryGuard {
   /** Makes the writes to a log from an earlier process wait for the first comparison. */
   public void start() {
     isReopened = replica.getLastIndex() > 0;
+    // The stored commit index is outdated. Only the last term can be a deposed leader's tail, and
+    // an unproven disk may have returned after its backup has replaced that term's served changes.
+    assumedServedIndex =
+        replica.isRecovering() ? replica.getLastIndex() : replica.findPreviousTermEndIndex();
     reportDeadlineNanos = loop.getNanoTime() + REPORT_TIMEOUT_NANOS;
   }
 
@@ -151,6 +161,7 @@ public final class HistoryGuard {
       discardableIndex = -1;
     }
     if (!bucket.isLeader()
+        && index > assumedServedIndex
         && unservedEpoch != bucket.getEpoch().number()
         && replica.hasLostMember()) {
       unservedEpoch = bucket.getEpoch().number();
@@ -159,14 +170,22 @@ public final class HistoryGuard {
   }
 
   /** Excludes a tail that only the survivors of a declared loss have committed. */
-  long getServedEndOffset() {
-    return unservedEpoch == bucket.getEpoch().number() ? unservedOffset : bucket.getEndOffset();
+  long getServedEndOffset(long historyTimestampMicros) {
+    // After a restart, served changes look like a deposed leader's tail. Such a tail normally
+    // precedes its successor's changes, so a log that ends after history counts as served.
+    boolean mayBeServed =
+        !hasMatchedHistory
+            && bucket.getChangelog().getLastTimestampMicros() > historyTimestampMicros;
+    return unservedEpoch == bucket.getEpoch().number() && !mayBeServed
+        ? unservedOffset
+        : bucket.getEndOffset();
   }
 
   /** Called when an epoch or a snapshot may have replaced the changes that were compared. */
   void resetComparison() {
     comparison = Comparison.UNKNOWN;
     equalOffset = 0;
+    hasMatchedHistory = false;
     unservedEpoch = -1;
     isConflictLogged = false;
   }
@@ -213,6 +232,7 @@ public final class HistoryGuard {
     long tieredOffset = 0;
     if (result == Comparison.EQUAL) {
       equalOffset = Math.max(equalOffset, end.offset());
+      hasMatchedHistory = true;
       tieredOffset = end.offset();
     } else if (result == Comparison.UNKNOWN
         && !bucket.isLeader()

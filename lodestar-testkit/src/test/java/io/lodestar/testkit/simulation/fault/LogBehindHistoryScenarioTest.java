@@ -233,9 +233,6 @@ class LogBehindHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restarted-survivor-accepts-diverged-position",
-      symptom = "the change after a discarded one.*expected: null")
   void restartedSurvivorRefusesPositionAfterChangeThatPrecedesHistory() {
     Scenario scenario = createScenario(3);
     long divergenceOffset = divergeBeforeLastChangeOfHistory(scenario, 2);
@@ -247,6 +244,19 @@ class LogBehindHistoryScenarioTest {
     assertThat(readChange(scenario, divergenceOffset + 1))
         .as("the change after a discarded one")
         .isNull();
+  }
+
+  @Test
+  void onlyReturnedDiskRefusesPositionAfterChangeThatPrecedesHistory() {
+    assertOnlyReturnedDiskRefusesPosition(/* keepsWitness= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restarted-survivor-accepts-diverged-position",
+      symptom = "the change after a discarded one.*expected: null")
+  void onlyReturnedMachineRefusesPositionAfterChangeThatPrecedesHistory() {
+    assertOnlyReturnedDiskRefusesPosition(/* keepsWitness= */ true);
   }
 
   @Test
@@ -306,34 +316,16 @@ class LogBehindHistoryScenarioTest {
   }
 
   @Test
+  void lateUncommittedChangeOfARunningSurvivorRefusesNoPositionOfHistory() {
+    assertPausedSurvivorRefusesNoPosition(/* restarts= */ false);
+  }
+
+  @Test
   @ExpectedFailure(
       bug = "paused-survivor-refuses-valid-position",
       symptom = "the start of the epoch.*to contain only")
   void lateUncommittedChangeOfAPausedSurvivorRefusesNoPositionOfHistory() {
-    Scenario scenario = createScenario(3);
-    SimulatedNode survivor = scenario.awaitLeader();
-    RecordingClient client = addClient(scenario);
-    scenario.await(client.write(Scenario.addStock(1)));
-    long lastIndex = scenario.getReplica(survivor).getLastIndex();
-    scenario.cluster.partitionFromNodes(survivor);
-    survivor.getProcess().pause();
-    scenario.await(client.write(Scenario.addStock(100)));
-    for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
-      scenario.await(client.write(Scenario.addStock(1)));
-    }
-    scenario.runMillis(3000);
-    survivor.getProcess().resume();
-    scenario.runMillis(200);
-    assertThat(scenario.getReplica(survivor).getLastIndex()).isGreaterThan(lastIndex);
-    survivor.kill();
-    scenario.network.heal();
-    scenario.workload.discardClients();
-    waitUntilTiered(scenario);
-    long historyEndOffset = listReplicas(scenario).getFirst().getEndOffset();
-
-    recoverFromSurvivor(scenario, survivor);
-
-    assertEpochStart(scenario, historyEndOffset);
+    assertPausedSurvivorRefusesNoPosition(/* restarts= */ true);
   }
 
   @ParameterizedTest
@@ -414,6 +406,57 @@ class LogBehindHistoryScenarioTest {
     assertEpochStart(scenario, discardedOffset);
   }
 
+  private static void assertPausedSurvivorRefusesNoPosition(boolean restarts) {
+    Scenario scenario = createScenario(3);
+    SimulatedNode survivor = scenario.awaitLeader();
+    RecordingClient client = addClient(scenario);
+    scenario.await(client.write(Scenario.addStock(1)));
+    long lastIndex = scenario.getReplica(survivor).getLastIndex();
+    scenario.cluster.partitionFromNodes(survivor);
+    survivor.getProcess().pause();
+    scenario.await(client.write(Scenario.addStock(100)));
+    for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
+      scenario.await(client.write(Scenario.addStock(1)));
+    }
+    scenario.runMillis(3000);
+    survivor.getProcess().resume();
+    scenario.runMillis(200);
+    assertThat(scenario.getReplica(survivor).getLastIndex()).isGreaterThan(lastIndex);
+    scenario.workload.discardClients();
+    Bucket successor = scenario.awaitLeader().listBuckets().getFirst();
+    long historyEndOffset = successor.getEndOffset();
+    scenario.cluster.pollUntil(
+        "the successor's changes are tiered",
+        () -> successor.getChangelog().getTieredOffset() == historyEndOffset);
+    if (restarts) {
+      survivor.kill();
+    }
+
+    recoverFromSurvivor(scenario, survivor);
+
+    assertEpochStart(scenario, historyEndOffset);
+  }
+
+  /** With {@code keepsWitness}, the backups run on other machines, and the survivor's stays up. */
+  private static void assertOnlyReturnedDiskRefusesPosition(boolean keepsWitness) {
+    Scenario scenario = createScenario(3);
+    scenario.workload.discardClients();
+    SimulatedNode survivor = scenario.awaitLeader();
+    SimulatedNode formerMachine = new SimulatedCluster(new Simulation(2), 1, Map.of()).getNode(1);
+    formerMachine.shareWitnessDisk(survivor);
+    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
+    restoreDisksThatPrecedeHistory(scenario, 2);
+    if (keepsWitness) {
+      survivor.shareWitnessDisk(formerMachine);
+    }
+
+    recoverFromSurvivor(scenario, survivor);
+
+    assertThat(readChange(scenario, divergenceOffset + 1))
+        .as("the change after a discarded one")
+        .isNull();
+  }
+
   /** Returns the offset of a write that history lacks, once the conflict is reported. */
   private static long divergeDuringBlobOutage(Scenario scenario) {
     tierWritesAndRestoreDisks(scenario);
@@ -427,9 +470,17 @@ class LogBehindHistoryScenarioTest {
 
   /** Returns the first offset at which the log differs, once the conflict is reported. */
   private static long divergeBeforeLastChangeOfHistory(Scenario scenario, int writeCount) {
+    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
+    restoreDisksThatPrecedeHistory(scenario, writeCount);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.waitForStatusText(WARNING);
+    return divergenceOffset;
+  }
+
+  /** The disks have {@code writeCount} changes that history lacks. The nodes are down. */
+  private static void restoreDisksThatPrecedeHistory(Scenario scenario, int writeCount) {
     scenario.workload.discardClients();
     List<MemoryDisk> backups = copyDisks(scenario.cluster);
-    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     for (int count = 0; count < writeCount; count++) {
       scenario.await(addClient(scenario).write(Scenario.addStock(100)));
@@ -439,20 +490,22 @@ class LogBehindHistoryScenarioTest {
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
     tierWritesAndRestoreDisks(scenario, divergedDisks);
-    scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    scenario.waitForStatusText(WARNING);
-    return divergenceOffset;
   }
 
-  /** Declares all other nodes lost, starts {@code survivor}, and waits for a write. */
+  /**
+   * Declares all other nodes lost, starts {@code survivor} if it is down, and waits for a write.
+   */
   private static void recoverFromSurvivor(Scenario scenario, SimulatedNode survivor) {
     List<SimulatedNode> victims =
         scenario.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
     victims.forEach(SimulatedNode::destroy);
     scenario.workload.discardClients();
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.network.heal();
     scenario.network.resetConnections(survivor.getHostName(), 1);
-    survivor.start();
+    if (!survivor.getProcess().isRunning()) {
+      survivor.start();
+    }
     victims.forEach(scenario::declareLost);
     scenario.runMillis(15_000);
     assertThat(scenario.await(addClient(scenario).write(Scenario.addStock(1))).outcome())
