@@ -13,6 +13,7 @@ import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
@@ -133,6 +134,36 @@ class TrialCopyScenarioTest {
     assertThat(replicated.findLeader(scenario.groupId))
         .as("the bucket's leader on the originals")
         .isPresent();
+  }
+
+  @Test
+  void backupsDoNotServeWithoutWriteThatMovedFollowersCaughtUpWith() {
+    var replicated = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    var scenario = new Scenario(replicated, Workload.createOnHealthyCluster(replicated, 1, 3));
+    scenario.stopLoad();
+    SimulatedNode leader = scenario.awaitLeader();
+    scenario.listFollowers().forEach(SimulatedNode::kill);
+    List<SimulatedNode> nodes = replicated.getNodes();
+    List<MemoryDisk> backups = nodes.stream().map(member -> member.getDisk().copy()).toList();
+    replicated.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    var write = scenario.client.write(Scenario.addStock(1));
+    scenario.runMillis(200);
+    leader.kill();
+    for (SimulatedNode member : nodes) {
+      member.setMountPoint("moved");
+      member.start();
+    }
+    assertThat(scenario.await(write).outcome()).isEqualTo(WriteRecord.Outcome.APPLIED);
+    scenario.workload.discardClients();
+
+    for (SimulatedNode member : nodes) {
+      member.replaceDisk(backups.get(nodes.indexOf(member)));
+      member.setMountPoint("");
+    }
+    nodes.forEach(SimulatedNode::start);
+    scenario.runMillis(30_000);
+
+    assertThat(replicated.findLeader(scenario.groupId)).as("the leader on the backups").isEmpty();
   }
 
   private MemoryDisk runTrial() {
