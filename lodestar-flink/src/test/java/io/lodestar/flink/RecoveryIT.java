@@ -7,8 +7,10 @@ import com.google.common.primitives.Bytes;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import java.io.IOException;
@@ -21,11 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.api.common.typeinfo.Types;
-import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
-import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -328,28 +326,27 @@ class RecoveryIT {
     checkUnionDeletesReplayedRow(new HashMap<>());
   }
 
-  /** The stream repeats an insert, as the replay after a checkpoint without alignment does. */
+  /**
+   * Ids 10 and 11 give the same row. The resumed job thus repeats an insert, as the replay after a
+   * checkpoint without alignment does.
+   */
   private void checkUnionDeletesReplayedRow(Map<String, String> settings) {
     settings.put("table.exec.sink.upsert-materialize", "NONE");
     settings.put("parallelism.default", "1");
-    var environment =
-        (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
-    var changes =
-        Stream.of(RowKind.INSERT, RowKind.INSERT, RowKind.DELETE)
-            .map(kind -> org.apache.flink.types.Row.ofKind(kind, 1, 1L));
-    environment.createTemporaryView(
-        "replayed",
-        environment.fromChangelogStream(
-            environment
-                .execEnv()
-                .fromData(
-                    Stream.concat(changes, Stream.of(org.apache.flink.types.Row.of(2, 2L)))
-                        .toList(),
-                    Types.ROW(Types.INT, Types.LONG))));
-    JobID job =
-        FlinkCluster.submitJob(
-            environment,
-            "INSERT INTO stock_copy SELECT * FROM replayed UNION ALL SELECT * FROM stock");
+    Table replayed =
+        cluster.client.createTable(
+            TableSpec.of("replayed", Schema.parse(COLUMNS, "id")).withBucketCount(1));
+    String statement =
+        "INSERT INTO stock_copy SELECT id / 10, units FROM replayed UNION ALL SELECT * FROM stock";
+    replayed.upsertRow(createRow(10, 1));
+    JobID firstJob = startJob(statement, settings);
+    cluster.waitForRows("stock_copy", Set.of(createRow(1, 1)));
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(firstJob, false));
+
+    replayed.upsertRow(createRow(11, 1));
+    replayed.deleteRow(Row.of("id", 11));
+    replayed.upsertRow(createRow(20, 2));
+    JobID job = startJob(statement, settings);
     Polling.waitUntil(
         "the job has written the last row",
         TIMEOUT,

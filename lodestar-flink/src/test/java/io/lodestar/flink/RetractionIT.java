@@ -55,11 +55,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RetractionIT {
   private static final int DELAYED_SKU = 2;
   private static final int UNKNOWN_SKU = 3;
+
+  /** With a parallelism of 2, another join subtask has this key than {@link #DELAYED_SKU}. */
+  private static final int OVERTAKING_SKU = 4;
+
   private static final int LAST_SKU = 19;
   private static final int ORDER_COUNT = 8;
 
   /** Exceeds every fixed delay in the sink, and several checkpoint intervals. */
   private static final Duration UPDATE_DELAY = Duration.ofMillis(1500);
+
+  private static final Map<String, String> UNMATERIALIZED_SETTINGS =
+      Map.of("parallelism.default", "2", "table.exec.sink.upsert-materialize", "NONE");
 
   private static final AtomicInteger READ_ROW_COUNT = new AtomicInteger();
 
@@ -90,6 +97,18 @@ class RetractionIT {
     public Integer eval(Integer leftSku, Integer rightSku) {
       if (leftSku == DELAYED_SKU) {
         joinedDelayedSku.complete(true);
+      }
+      return rightSku;
+    }
+  }
+
+  /**
+   * Blocks a join's subtask at each change of {@link #DELAYED_SKU} until the test ends the delay.
+   */
+  public static final class DelayResult extends ScalarFunction {
+    public Integer eval(Integer leftSku, Integer rightSku) {
+      if (leftSku == DELAYED_SKU) {
+        delayEnd.join();
       }
       return rightSku;
     }
@@ -408,12 +427,29 @@ class RetractionIT {
     checkUpdatesInUnionOfJoins(FlinkCluster.CHECKPOINTS);
   }
 
+  /** The sink gets the second update's row, and then the first one's row and its retraction. */
   @Test
-  @ExpectedFailure(
-      bug = "flink-union-of-joins-loses-updated-rows",
-      symptom = "the updated orders that the sink lacks")
   void unionOfJoinsKeepsUpdatedRowsWithoutCheckpoints() {
-    checkUpdatesInUnionOfJoins(Map.of());
+    JobID job = startJob(createDelayedUnionOfJoins(), UNMATERIALIZED_SETTINGS);
+    cluster.waitForRows(sink, createOrders(1));
+
+    createOrders(DELAYED_SKU).forEach(orders::upsertRow);
+
+    checkUpdatesThatOvertakeRetractions(job);
+  }
+
+  @Test
+  void resumedUnionOfJoinsKeepsUpdatedRowsWithoutCheckpoints() {
+    String query = createDelayedUnionOfJoins();
+    createOrders(DELAYED_SKU).forEach(orders::upsertRow);
+    delayEnd.complete(true);
+    JobID firstJob = startJob(query, UNMATERIALIZED_SETTINGS);
+    cluster.waitForRows(sink, createOrders(DELAYED_SKU));
+    var settings = new HashMap<>(UNMATERIALIZED_SETTINGS);
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(firstJob, false));
+    delayEnd = new CompletableFuture<>();
+
+    checkUpdatesThatOvertakeRetractions(startJob(query, settings));
   }
 
   @Test
@@ -540,6 +576,25 @@ class RetractionIT {
           return cluster.scanRows(sink).equals(Set.of(stable));
         });
     checkFinalRows(job, Set.of(stable));
+  }
+
+  private static String createDelayedUnionOfJoins() {
+    Table skus = cluster.createTable("skus" + testIndex, "sku INT", "sku");
+    IntStream.of(1, DELAYED_SKU, OVERTAKING_SKU).forEach(sku -> skus.upsertRow(Row.of("sku", sku)));
+    String branch =
+        "SELECT id, delay_result(o.sku, s.sku) FROM orders o JOIN skus%d s ON s.sku = o.sku WHERE MOD(id, 2) = "
+            .formatted(testIndex);
+    return branch + "0 UNION ALL " + branch + "1";
+  }
+
+  private void checkUpdatesThatOvertakeRetractions(JobID job) {
+    Set<Row> expected = createOrders(OVERTAKING_SKU);
+    expected.forEach(orders::upsertRow);
+    cluster.waitForRows(sink, expected);
+    delayEnd.complete(true);
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink)).isEqualTo(expected);
   }
 
   /** Each update is a race between two join subtasks, so the test makes many. */
@@ -732,6 +787,7 @@ class RetractionIT {
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.createTemporarySystemFunction("delay_value", DelayValue.class);
     environment.createTemporarySystemFunction("record_result", RecordResult.class);
+    environment.createTemporarySystemFunction("delay_result", DelayResult.class);
     environment.createTemporarySystemFunction("delay_lookup", DelayLookup.class);
     environment.createTemporarySystemFunction("record_last_update", RecordLastUpdate.class);
     environment.getConfig().set("table.exec.async-scalar.max-concurrent-operations", "100000");

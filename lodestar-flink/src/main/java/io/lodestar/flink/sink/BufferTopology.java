@@ -184,7 +184,7 @@ final class BufferTopology {
         && (!isCheckpointed
             || rows.getExecutionEnvironment().getCheckpointingConsistencyMode()
                 == CheckpointingMode.AT_LEAST_ONCE)) {
-      unionRows = unionRows.withDuplicates();
+      unionRows = unionRows.withDuplicates(true);
     }
     var keySelector = new PrimaryKeySelector(binding);
     var writtenProjection = new FieldProjection(binding.rowType(), input.writtenFields());

@@ -24,7 +24,7 @@ final class FinalResultBuffer extends KeyedBuffer {
   private static final long serialVersionUID = 1L;
   private static final long END_TIME = 0;
 
-  private final @Nullable UnionRows unionRows;
+  private @Nullable UnionRows unionRows;
   private transient @Nullable ValueState<List<Tuple2<Long, RowData>>> unionState;
 
   /** Whether the key's first change was a retraction, as from a file of changes. */
@@ -45,7 +45,10 @@ final class FinalResultBuffer extends KeyedBuffer {
   @Override
   public void open() throws Exception {
     super.open();
-    unionState = unionRows == null ? null : getPartitionedState(unionRows.createDescriptor());
+    if (unionRows != null) {
+      unionState = getPartitionedState(unionRows.createDescriptor());
+      unionRows = unionRows.withDuplicates(isRestored() && unionRows.receivesDuplicates());
+    }
     precedesJob =
         getPartitionedState(
             new ValueStateDescriptor<>("precedes-job-v1", BooleanSerializer.INSTANCE));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
+import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.BoundedOneInput;
 import org.apache.flink.streaming.api.operators.InternalTimer;
@@ -35,6 +36,7 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
   private final String timerName;
   private final ValueStateDescriptor<RowData> rowDescriptor;
   private transient @Nullable InternalTimerService<Long> timers;
+  private boolean isRestored;
 
   KeyedBuffer(FieldProjection projection) {
     this(projection, "");
@@ -46,6 +48,16 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
     this.projection = projection;
     rowDescriptor =
         new ValueStateDescriptor<>(statePrefix + ROW_STATE_NAME, projection.getSerializer());
+  }
+
+  @Override
+  public void initializeState(StateInitializationContext context) throws Exception {
+    super.initializeState(context);
+    isRestored = context.isRestored();
+  }
+
+  final boolean isRestored() {
+    return isRestored;
   }
 
   @Override

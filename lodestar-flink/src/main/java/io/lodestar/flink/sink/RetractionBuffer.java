@@ -147,7 +147,10 @@ final class RetractionBuffer extends KeyedBuffer {
     super.onEventTime(timer);
   }
 
-  /** A job with exactly-once checkpoints can resume the state of one with at-least-once. */
+  /**
+   * Only a restore causes a replay. A job with exactly-once checkpoints can resume the state of one
+   * with at-least-once.
+   */
   private UnionRows restoreDuplicateHandling(UnionRows planned) throws Exception {
     var state =
         getOperatorStateBackend()
@@ -157,7 +160,7 @@ final class RetractionBuffer extends KeyedBuffer {
     if (planned.receivesDuplicates()) {
       state.put(true, true);
     }
-    return state.contains(true) ? planned.withDuplicates() : planned;
+    return planned.withDuplicates(isRestored() && state.contains(true));
   }
 
   private void scheduleTimeoutCheck() {

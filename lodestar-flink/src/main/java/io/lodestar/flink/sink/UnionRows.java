@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  *     belongs to the most similar row, because a nondeterministic value can differ.
  * @param peerIdsById for a branch, those of the last job that had it. None of them is its edited
  *     form.
- * @param receivesDuplicates whether the state can contain changes that a replay repeats. Each
- *     branch then has at most one row per key.
+ * @param receivesDuplicates whether the state can contain changes that a replay repeats. A row's
+ *     retraction then also removes the older rows of its branch. A new row does not, because it can
+ *     overtake the retraction of its predecessor in a parallel join.
  */
 record UnionRows(
     FieldProjection writtenFields,
@@ -70,8 +71,9 @@ record UnionRows(
         writtenFields, retractsUnseenRows, branchesById, peers, receivesDuplicates);
   }
 
-  UnionRows withDuplicates() {
-    return new UnionRows(writtenFields, retractsUnseenRows, branchesById, peerIdsById, true);
+  UnionRows withDuplicates(boolean hasDuplicates) {
+    return new UnionRows(
+        writtenFields, retractsUnseenRows, branchesById, peerIdsById, hasDuplicates);
   }
 
   @SuppressWarnings("unchecked")
@@ -109,13 +111,11 @@ record UnionRows(
                       || countDifferences.applyAsInt(rows.get(index)) == 0)
           .min(
               Comparator.comparing((Integer index) -> rows.get(index).f0 != branchId)
-                  .thenComparingInt(index -> countDifferences.applyAsInt(rows.get(index))))
-          .ifPresent(index -> rows.remove(index.intValue()));
+                  .thenComparingInt(index -> countDifferences.applyAsInt(rows.get(index)))
+                  .thenComparingInt(index -> receivesDuplicates ? -index : index))
+          .ifPresent(index -> removeRow(rows, index));
     }
     if (!isRetraction) {
-      if (receivesDuplicates) {
-        rows.removeIf(row -> row.f0 == branchId);
-      }
       rows.add(Tuple2.of(branchId, writtenFields.projectRow(change)));
     }
     if (rows.isEmpty()) {
@@ -124,6 +124,13 @@ record UnionRows(
     }
     state.update(rows);
     return writtenFields.expandRow(rows.get(rows.size() - 1).f1);
+  }
+
+  private void removeRow(List<Tuple2<Long, RowData>> rows, int index) {
+    long branchId = rows.remove(index).f0;
+    if (receivesDuplicates) {
+      rows.subList(0, index).removeIf(row -> row.f0 == branchId);
+    }
   }
 
   /** An unknown branch is a statement that was edited before the job resumed. */

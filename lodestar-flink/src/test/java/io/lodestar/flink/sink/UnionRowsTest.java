@@ -83,7 +83,7 @@ class UnionRowsTest {
 
   @Test
   void replayedChangesLeaveOneRowPerBranch() throws IOException {
-    UnionRows job = originalJob.withDuplicates();
+    UnionRows job = originalJob.withDuplicates(true);
     applyChange(job, OTHER_ID, INSERT, 40);
     for (int attempt = 0; attempt < 2; attempt++) {
       applyChange(job, ORIGINAL_ID, INSERT, 5);
@@ -95,9 +95,57 @@ class UnionRowsTest {
     assertThat(applyChange(job, OTHER_ID, DELETE, 40).getRowKind()).isEqualTo(DELETE);
   }
 
+  @Test
+  void lateRetractionKeepsNewerRowAfterReplay() throws IOException {
+    UnionRows job = createRestoredSnapshotJob();
+    applyChange(job, ORIGINAL_ID, INSERT, 5);
+    applyChange(job, ORIGINAL_ID, INSERT, 5);
+    applyChange(job, ORIGINAL_ID, UPDATE_AFTER, 6);
+
+    assertThat(applyChange(job, ORIGINAL_ID, UPDATE_BEFORE, 5))
+        .isEqualTo(GenericRowData.ofKind(UPDATE_AFTER, 6));
+    assertThat(applyChange(job, ORIGINAL_ID, DELETE, 6).getRowKind()).isEqualTo(DELETE);
+  }
+
+  @Test
+  void retractionRemovesRowThatReplayHasReplacedWithOtherValue() throws IOException {
+    UnionRows job = createRestoredSnapshotJob();
+    applyChange(job, ORIGINAL_ID, INSERT, 5);
+    applyChange(job, ORIGINAL_ID, INSERT, 6);
+
+    assertThat(applyChange(job, ORIGINAL_ID, DELETE, 6).getRowKind()).isEqualTo(DELETE);
+  }
+
+  /** The row with 7 has overtaken both the row with 6 and its retraction. */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-resumed-union-of-joins-loses-rows",
+      symptom = "the row of the second update.*but was: -U\\(6\\)")
+  void twoReorderedUpdatesKeepNewestRowAfterReplay() throws IOException {
+    UnionRows job = createRestoredSnapshotJob();
+    applyChange(job, ORIGINAL_ID, INSERT, 5);
+    applyChange(job, ORIGINAL_ID, UPDATE_BEFORE, 5);
+    applyChange(job, ORIGINAL_ID, UPDATE_AFTER, 7);
+    applyChange(job, ORIGINAL_ID, UPDATE_AFTER, 6);
+
+    assertThat(applyChange(job, ORIGINAL_ID, UPDATE_BEFORE, 6))
+        .as("the row of the second update")
+        .isEqualTo(GenericRowData.ofKind(UPDATE_AFTER, 7));
+  }
+
   private RowData applyChange(UnionRows job, long branchId, RowKind kind, int value)
       throws IOException {
     return job.applyChange(state, new StreamRecord<>(GenericRowData.ofKind(kind, value), branchId));
+  }
+
+  /** Unlike the other jobs, this one has started with a snapshot. */
+  private UnionRows createRestoredSnapshotJob() {
+    return new UnionRows(
+        originalJob.writtenFields(),
+        /* retractsUnseenRows= */ false,
+        originalJob.branchesById(),
+        originalJob.peerIdsById(),
+        /* receivesDuplicates= */ true);
   }
 
   private static UnionRows createUnionRows(long firstBranchId, long secondBranchId) {

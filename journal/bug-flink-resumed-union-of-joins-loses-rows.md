@@ -1,0 +1,21 @@
+# After a restore of unaligned state, a union of joins can lose an updated row
+
+Status: open.
+
+**Found** by the developer (a model) of the [fix for reordered updates](bug-flink-union-of-joins-loses-updated-rows.md), as its remainder, and reproduced in a unit test. A union of parallel joins with `table.exec.sink.upsert-materialize` = `NONE` restores the state of a job with no or `AT_LEAST_ONCE` checkpoints. A row is lost if its join key changes, the written values stay the same, and the new row overtakes the retraction. It is also lost if the join key changes twice, and the last row overtakes the one before it.
+
+**Cause.** Such state can contain rows that the replay repeats or replaces, so a retraction also removes the older rows of its branch. In both cases, one of those is the current row.
+
+**Why the sink cannot decide.** With the row A in the state, `+A, -A` is either a replayed insert and a delete, or a reordered update with equal values. With B in the state, `+C, -C` is either a replay with another intermediate result and a delete, or an outdated row that B has overtaken. The first readings need a delete, and the second ones forbid it.
+
+**Attempts.**
+
+| Option | Result |
+|---|---|
+| An exact multiset | [Kept deleted rows](bug-flink-at-least-once-union-keeps-deleted-rows.md) on real processes |
+| Replacing a branch's row by each new one | Lost a row at any reordered update, on real processes |
+| Replacing only the restored rows | Rejected by reading: a restored join emits a row once for each replayed side, so both duplicates can follow the restore |
+
+**Not tried.** Recording each row's join subtask would separate the readings until the job is rescaled. A stop with a savepoint could mark its state as free of duplicates, unless an operator is asynchronous.
+
+**Test.** `UnionRowsTest.twoReorderedUpdatesKeepNewestRowAfterReplay` is the expected failure.
