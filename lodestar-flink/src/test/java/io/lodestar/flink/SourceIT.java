@@ -18,8 +18,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.streaming.api.operators.StreamMap;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,6 +45,28 @@ class SourceIT {
   private static int testIndex;
 
   @TempDir private Path directory;
+
+  /** Records the row counts of windows, and whether all source subtasks are idle. */
+  private static final class WindowRecorder extends StreamMap<Long, Long> {
+    private static final long serialVersionUID = 1L;
+    private static final List<Long> ROW_COUNTS = new CopyOnWriteArrayList<>();
+    private static volatile boolean isIdle;
+
+    WindowRecorder() {
+      super(rowCount -> rowCount);
+    }
+
+    @Override
+    public void processElement(StreamRecord<Long> record) {
+      isIdle = false;
+      ROW_COUNTS.add(record.getValue());
+    }
+
+    @Override
+    public void processWatermarkStatus(WatermarkStatus status) {
+      isIdle = status.isIdle();
+    }
+  }
 
   @BeforeAll
   static void startCluster(@TempDir Path clusterDirectory) {
@@ -142,7 +170,7 @@ class SourceIT {
 
   @Test
   void flinksWatermarkAssignerKeepsWindowsOpenIfEachSubtaskHasBucket() throws Exception {
-    checkDrainedWindows("1", false, Duration.ZERO);
+    checkDrainedWindows("1");
   }
 
   @Test
@@ -150,16 +178,47 @@ class SourceIT {
       bug = "flink-idle-assigner-closes-all-windows",
       symptom = "the row counts of the windows")
   void flinksWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
-    checkDrainedWindows("2", false, Duration.ZERO);
+    checkDrainedWindows("2");
   }
 
-  /** The pause is 10,000 times the idle timeout, since a job does not report its idleness. */
-  @Test
-  @ExpectedFailure(
-      bug = "flink-drain-of-idle-source-drops-open-windows",
-      symptom = "the row counts of the windows.*actual:\\s+\\[60L]")
-  void drainOfIdleSourceClosesLastWindow() throws Exception {
-    checkDrainedWindows("1", true, Duration.ofSeconds(10));
+  /** With a parallelism of 2, one subtask has no bucket. */
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void drainOfIdleSourceClosesLastWindow(String parallelism) throws Exception {
+    String source = "orders" + ++testIndex;
+    Table orders =
+        cluster.client.createTable(
+            TableSpec.of(source, Schema.parse("id INT, placed_at TIMESTAMP", "id"))
+                .withBucketCount(1));
+    writeOrders(orders, IntStream.range(0, 2 * ROWS_PER_WINDOW));
+    WindowRecorder.ROW_COUNTS.clear();
+    try (var flink = new FlinkCluster(directory)) {
+      var settings =
+          Map.of("parallelism.default", parallelism, "table.exec.source.idle-timeout", "1ms");
+      var environment =
+          (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
+      declareOrders(environment, source, "'scan.startup.mode' = 'snapshot'");
+      environment
+          .toChangelogStream(
+              environment.sqlQuery(
+                  """
+                  SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(placed_at), INTERVAL '1' MINUTE))
+                  GROUP BY window_start, window_end
+                  """))
+          .map(row -> row.<Long>getFieldAs(0), Types.LONG)
+          .transform("WindowRecorder", Types.LONG, new WindowRecorder())
+          .setParallelism(1);
+      var job = environment.execEnv().executeAsync().getJobID();
+      Polling.waitUntil(
+          "the source is idle after the first window",
+          TIMEOUT,
+          () -> !WindowRecorder.ROW_COUNTS.isEmpty() && WindowRecorder.isIdle);
+
+      flink.stopWithSavepoint(job, true);
+    }
+
+    assertThat(WindowRecorder.ROW_COUNTS)
+        .containsExactly((long) ROWS_PER_WINDOW, (long) ROWS_PER_WINDOW);
   }
 
   @Test
@@ -201,8 +260,7 @@ class SourceIT {
   }
 
   /** The copy shows that the source has read the rows, and the drain closes the last window. */
-  private void checkDrainedWindows(String parallelism, boolean pushesDown, Duration finalPause)
-      throws Exception {
+  private void checkDrainedWindows(String parallelism) throws Exception {
     String source = "orders" + ++testIndex;
     String copy = "copy" + testIndex;
     String sink = "counts" + testIndex;
@@ -220,8 +278,7 @@ class SourceIT {
       declareOrders(
           environment,
           source,
-          "'scan.watermark-pushdown' = '%s', 'scan.startup.mode' = 'earliest'"
-              .formatted(pushesDown));
+          "'scan.watermark-pushdown' = 'false', 'scan.startup.mode' = 'earliest'");
       var job =
           submitJob(
               environment,
@@ -240,7 +297,6 @@ class SourceIT {
         cluster.waitForRows(copy, cluster.scanRows(source));
         flink.completeCheckpoint(job);
       }
-      Thread.sleep(finalPause.toMillis());
       flink.completeCheckpoint(job);
       flink.stopWithSavepoint(job, true);
     }

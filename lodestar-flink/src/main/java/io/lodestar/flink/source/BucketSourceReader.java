@@ -85,6 +85,13 @@ final class BucketSourceReader
       requireNonNull(watermarks).endRound(requireNonNull(mainOutput));
     }
 
+    /** Flink discards its own maximum watermark if the output is idle. This one activates it. */
+    private void emitMaxWatermark() {
+      if (mainOutput != null) {
+        mainOutput.emitWatermark(Watermark.MAX_WATERMARK);
+      }
+    }
+
     private void emitRetraction(
         RowData row, boolean isUnseen, long changeMillis, SourceOutput<RowData> output) {
       if (isUnseen && rules.join().insertsUnseen()) {
@@ -127,6 +134,9 @@ final class BucketSourceReader
     super(fetchers, emitter, context.getConfiguration(), context);
     this.emitter = emitter;
     this.emitsProgressMarkers = emitsProgressMarkers;
+    if (emitter.followsChanges && emitter.watermarks != null) {
+      DrainListeners.addListener(context, emitter::emitMaxWatermark);
+    }
   }
 
   /** This event follows the assignment. */
