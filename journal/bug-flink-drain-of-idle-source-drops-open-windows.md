@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Flink discards an idle output's watermarks, including the drain's maximum watermark. `EventTimeWatermarks.endRound` and `BucketSourceReader.pollNext` mark the output idle, and nothing marked it active at a drain.
 
-**Fix.** At a drain, the reader emits the maximum watermark itself, which makes the output active. Flink does not tell a reader of a drain, so `DrainListeners` observes the source operator by reflection. A stop without a drain emits nothing.
+**Fix.** At a drain, the reader emits the maximum watermark itself, which makes the output active. Flink does not tell a reader of a drain, so `SourceTask` observes the source operator by reflection. A stop without a drain emits nothing.
 
 **Test.** `SourceIT.drainOfIdleSourceClosesLastWindow` waits until the idle status has passed the window operator, and then drains. It failed without the fix, with one subtask and with two.
 

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such subtasks keep their threads and take part in checkpoints. The fix does not recover dropped rows, so an affected job must start again without state.
 
-**Not covered.** If Flink generates the watermarks, as with a strategy in `fromSource` or `'scan.watermark-pushdown' = 'false'`, the subtask still finishes, and [the bug remains](bug-flink-idle-assigner-closes-all-windows.md).
+**Not covered.** If Flink generates the watermarks, as with a strategy in `fromSource` or `'scan.watermark-pushdown' = 'false'`, [another fix applies in part](bug-flink-idle-assigner-closes-all-windows.md).

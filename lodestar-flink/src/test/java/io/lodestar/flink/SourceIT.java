@@ -10,6 +10,8 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.flink.source.LodestarSource;
+import io.lodestar.flink.source.StartupMode;
 import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,12 +22,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.StreamMap;
+import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
+import org.apache.flink.table.data.RowData;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -170,15 +178,71 @@ class SourceIT {
 
   @Test
   void flinksWatermarkAssignerKeepsWindowsOpenIfEachSubtaskHasBucket() throws Exception {
-    checkDrainedWindows("1");
+    checkDrainedWindows("1", true);
+  }
+
+  @Test
+  void flinksWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
+    checkDrainedWindows("2", true);
   }
 
   @Test
   @ExpectedFailure(
       bug = "flink-idle-assigner-closes-all-windows",
       symptom = "the row counts of the windows")
-  void flinksWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
-    checkDrainedWindows("2");
+  void unchainedWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
+    checkDrainedWindows("2", false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, true", "false, false"})
+  void dataStreamStrategyKeepsWindowsOpenIfSubtaskHasNoBucket(
+      boolean isInSource, boolean hasIdleTimeout) throws Exception {
+    String source = "orders" + ++testIndex;
+    Table orders =
+        cluster.client.createTable(
+            TableSpec.of(source, Schema.parse("id INT", "id")).withBucketCount(1));
+    WatermarkStrategy<RowData> strategy =
+        WatermarkStrategy.<RowData>forMonotonousTimestamps()
+            .withTimestampAssigner((row, changeMillis) -> row.getInt(0) * 1000L);
+    if (hasIdleTimeout) {
+      strategy = strategy.withIdleness(Duration.ofMillis(1));
+    }
+    WindowRecorder.ROW_COUNTS.clear();
+    try (var flink = new FlinkCluster(directory)) {
+      var environment =
+          new StreamExecutionEnvironment(Configuration.fromMap(flink.getSettings(Map.of())))
+              .setParallelism(2);
+      DataStream<RowData> rows =
+          environment.fromSource(
+              LodestarSource.forChanges(
+                  cluster.getAddress().bindTable(source), StartupMode.EARLIEST),
+              isInSource ? strategy : WatermarkStrategy.noWatermarks(),
+              source);
+      (isInSource ? rows : rows.assignTimestampsAndWatermarks(strategy))
+          .map(row -> 1L, Types.LONG)
+          .windowAll(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
+          .reduce(Long::sum)
+          .transform("WindowRecorder", Types.LONG, new WindowRecorder())
+          .setParallelism(1);
+      var job = environment.executeAsync().getJobID();
+      for (int id = 0; id <= 2 * ROWS_PER_WINDOW; id++) {
+        orders.upsertRow(Row.of("id", id));
+        if (id > 0 && id % ROWS_PER_WINDOW == 0) {
+          int windowCount = id / ROWS_PER_WINDOW;
+          Polling.waitUntil(
+              "the row with id " + id + " has closed a window",
+              TIMEOUT,
+              () ->
+                  WindowRecorder.ROW_COUNTS.size() >= windowCount
+                      && (WindowRecorder.isIdle || !hasIdleTimeout));
+        }
+      }
+      flink.stopWithSavepoint(job, true);
+    }
+
+    assertThat(WindowRecorder.ROW_COUNTS)
+        .containsExactly((long) ROWS_PER_WINDOW, (long) ROWS_PER_WINDOW, 1L);
   }
 
   /** With a parallelism of 2, one subtask has no bucket. */
@@ -260,7 +324,7 @@ class SourceIT {
   }
 
   /** The copy shows that the source has read the rows, and the drain closes the last window. */
-  private void checkDrainedWindows(String parallelism) throws Exception {
+  private void checkDrainedWindows(String parallelism, boolean isChained) throws Exception {
     String source = "orders" + ++testIndex;
     String copy = "copy" + testIndex;
     String sink = "counts" + testIndex;
@@ -274,6 +338,7 @@ class SourceIT {
       var settings = new HashMap<>(FlinkCluster.CHECKPOINTS);
       settings.put("table.exec.source.idle-timeout", "1ms");
       settings.put("parallelism.default", parallelism);
+      settings.put("pipeline.operator-chaining.enabled", String.valueOf(isChained));
       TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
       declareOrders(
           environment,

@@ -85,13 +85,6 @@ final class BucketSourceReader
       requireNonNull(watermarks).endRound(requireNonNull(mainOutput));
     }
 
-    /** Flink discards its own maximum watermark if the output is idle. This one activates it. */
-    private void emitMaxWatermark() {
-      if (mainOutput != null) {
-        mainOutput.emitWatermark(Watermark.MAX_WATERMARK);
-      }
-    }
-
     private void emitRetraction(
         RowData row, boolean isUnseen, long changeMillis, SourceOutput<RowData> output) {
       if (isUnseen && rules.join().insertsUnseen()) {
@@ -120,6 +113,7 @@ final class BucketSourceReader
   private final Emitter emitter;
   private final boolean emitsProgressMarkers;
   private final LongSupplier clock = ProgressMarkers.createClock();
+  private final @Nullable SourceTask task;
   private long nextMarkerMillis;
   private int pollCount;
 
@@ -134,8 +128,9 @@ final class BucketSourceReader
     super(fetchers, emitter, context.getConfiguration(), context);
     this.emitter = emitter;
     this.emitsProgressMarkers = emitsProgressMarkers;
-    if (emitter.followsChanges && emitter.watermarks != null) {
-      DrainListeners.addListener(context, emitter::emitMaxWatermark);
+    task = SourceTask.findTask(context).orElse(null);
+    if (task != null) {
+      task.addDrainListener(this::emitMaxWatermark);
     }
   }
 
@@ -168,9 +163,7 @@ final class BucketSourceReader
     }
     emitter.mainOutput = output;
     InputStatus status = super.pollNext(output);
-    if (status == InputStatus.END_OF_INPUT
-        && emitter.followsChanges
-        && emitter.watermarks != null) {
+    if (status == InputStatus.END_OF_INPUT && canBecomeIdle(output)) {
       // A finished subtask emits the maximum watermark, which takes effect once all others are
       // idle.
       output.markIdle();
@@ -186,6 +179,19 @@ final class BucketSourceReader
       }
     }
     return status;
+  }
+
+  private boolean canBecomeIdle(ReaderOutput<RowData> output) {
+    return emitter.followsChanges
+        && (emitter.watermarks != null || (task != null && task.hasIdleTimeout(output)));
+  }
+
+  /** Flink discards its own maximum watermark if the output is idle. This one activates it. */
+  private void emitMaxWatermark() {
+    ReaderOutput<RowData> output = emitter.mainOutput;
+    if (output != null && canBecomeIdle(output)) {
+      output.emitWatermark(Watermark.MAX_WATERMARK);
+    }
   }
 
   @Override
