@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `UnsafeOptionsIT.unionKeepsOrderOfBranchWithOtherParallelism`. Without the fix the order is a race, and two of its three cases failed.
 
-**Cost.** One subtask receives all rows of such a branch. The union's inputs are replaced by reflection. State that is already wrong stays so; run such a job again without state into an empty table.
+**Cost.** One subtask receives all rows of such a branch. With `table.exec.resource.default-parallelism`, the job's default is unknown during planning, so that also applies to a parallel aggregate beside a projection: one of four subtasks got 37,393 of 60,000 records. The union's inputs are replaced by reflection. State that is already wrong stays so; run such a job again without state into an empty table.
