@@ -10,4 +10,5 @@ Status: fixed. It was a regression from the fix for [lost readers](bug-lost-http
 - **Tests:** In `LostClientTest`, both cases of `finiteResponseSurvivesClosedReceiveWindow` fail without the first fix, and `followedStreamSurvivesClosedReceiveWindow` without the second.
   The case of `quietStreamEndsOnceItsClientAcknowledgesNothing` with a backlog fails if probes are not counted. The scripts of both bugs pass, the first also with `follow=true`.
 - **Cost:** One system call per followed stream every 5 s. A client that is lost while its window is closed keeps its slot for up to four minutes, since probes are up to 120 s apart.
-  TCP shows no difference between a slow reader and a live one that has stopped reading. So, as on build 4e0750cc, either is disconnected only once the send buffer is full and a write has waited for 60 s.
+  TCP shows no difference between a slow reader and a live one that has stopped reading. Either is disconnected once the send buffer is full and a write has waited for 60 s, or [when its slot is needed](bug-stalled-http-reader-keeps-slot.md).
+- **A regression of this fix,** found by another independent tester (a model): with ICMP errors the count of retransmissions passed 127, was read as negative, and the lost client kept its slot. It is now unsigned. Two cases of `clientIsLostAfterAnyCountOfRetransmissions` fail without that.

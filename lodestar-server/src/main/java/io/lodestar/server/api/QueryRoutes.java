@@ -90,7 +90,7 @@ final class QueryRoutes {
             /* includesExpired= */ false);
     ClientInternals.getContext(table).setColdReadGate(coldReadGate);
     if (query.follow()) {
-      call.markEndless();
+      call.markEndless(() -> freeQueries.availablePermits() == 0);
     }
     runQuery(
         call,

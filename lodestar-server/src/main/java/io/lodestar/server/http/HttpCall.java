@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** One HTTP request and its response. */
@@ -152,10 +153,11 @@ public final class HttpCall {
 
   /**
    * Declares that the response never ends, so that a stopping node does not wait for it, and a
-   * client that acknowledges nothing is disconnected.
+   * client that acknowledges nothing is disconnected. So is one that accepts no data, while {@code
+   * isSlotNeeded}.
    */
-  public void markEndless() {
-    exchange.markEndless();
+  public void markEndless(BooleanSupplier isSlotNeeded) {
+    exchange.markEndless(isSlotNeeded);
   }
 
   /**

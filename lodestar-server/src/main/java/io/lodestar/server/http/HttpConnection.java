@@ -29,6 +29,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -107,10 +108,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   }
 
   /**
-   * Closes the connection once its {@linkplain NativeSocketOptions#isPeerLost client is lost},
-   * until the caller cancels the result.
+   * Closes the connection once its {@linkplain TcpInfo#isPeerLost client is lost}, until the caller
+   * cancels the result. A closed window may belong to a slow reader, so it counts only while {@code
+   * isSlotNeeded}.
    */
-  Future<?> startLostClientChecks() {
+  Future<?> startLostClientChecks(BooleanSupplier isSlotNeeded) {
     long intervalNanos = timeout.toNanos() / CHECKS_PER_TIMEOUT;
     try {
       // Only the event loop closes the descriptor, whose number another socket could then reuse.
@@ -119,7 +121,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
           .scheduleWithFixedDelay(
               () -> {
                 if (channel.isOpen()
-                    && NativeSocketOptions.isPeerLost(getSocketChannel(), timeout)) {
+                    && NativeSocketOptions.readTcpInfo(getSocketChannel())
+                        .filter(
+                            info ->
+                                info.isPeerLost(timeout)
+                                    || (info.isWindowClosed(timeout)
+                                        && isSlotNeeded.getAsBoolean()))
+                        .isPresent()) {
                   // The kernel then discards the unsent bytes instead of retransmitting them.
                   channel.config().setOption(ChannelOption.SO_LINGER, 0);
                   var unused = channel.close();

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -77,10 +78,10 @@ final class HttpExchange implements AutoCloseable {
     }
   }
 
-  void markEndless() {
+  void markEndless(BooleanSupplier isSlotNeeded) {
     drainer.removeExchange(this);
     // A quiet stream never fills its send buffer, so no write would time out for a lost client.
-    lostClientChecks = connection.startLostClientChecks();
+    lostClientChecks = connection.startLostClientChecks(isSlotNeeded);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -35,26 +36,30 @@ class LostClientTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 20_000})
   void quietStreamEndsOnceItsClientAcknowledgesNothing(int backlogBytes) throws Exception {
-    var backlogSent = new Semaphore(0);
-    var failure = new CompletableFuture<IOException>();
-    try (var endpoint =
-            new HttpEndpoint(
-                new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofSeconds(5), 32);
-        var client = SocketChannel.open(StandardProtocolFamily.INET)) {
-      endpoint.addHandler("/stream", call -> streamLines(call, backlogBytes, backlogSent, failure));
-      endpoint.markStarted();
-      client.setOption(StandardSocketOptions.SO_RCVBUF, 4096);
-      client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
-      client.write(UTF_8.encode("GET /stream HTTP/1.1\r\n\r\n"));
-      assertThat(client.read(ByteBuffer.allocate(1000))).isPositive();
-      backlogSent.acquire();
-      assertThat(failure).isNotDone();
+    assertStreamEnds(backlogBytes, /* isClientLost= */ true, Duration.ofMinutes(1));
+  }
 
-      // The socket drops every packet from now on, as if its machine were lost.
-      NativeSocketOptions.setOption(client, IPPROTO_IP, IP_MINTTL, 255);
+  @Test
+  void stalledClientWithClosedWindowYieldsNeededSlot() throws Exception {
+    assertStreamEnds(20_000, /* isClientLost= */ false, Duration.ofMinutes(1));
+  }
 
-      assertThat(failure).succeedsWithin(Duration.ofMinutes(1));
-    }
+  @Test
+  @ExpectedFailure(
+      bug = "stalled-http-reader-keeps-slot",
+      symptom = "the stream's end.*TimeoutException")
+  void stalledClientOfQuietStreamYieldsNeededSlot() throws Exception {
+    assertStreamEnds(0, /* isClientLost= */ false, Duration.ofSeconds(10));
+  }
+
+  /** ICMP errors revert the backoff, so the count soon exceeds a signed byte. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 128, 255})
+  void clientIsLostAfterAnyCountOfRetransmissions(int retransmissionCount) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(TcpInfo.LENGTH).put(2, (byte) retransmissionCount).putInt(56, 60_000);
+
+    assertThat(new TcpInfo(bytes).isPeerLost(Duration.ofMinutes(1))).isTrue();
   }
 
   @ParameterizedTest
@@ -71,7 +76,7 @@ class LostClientTest {
       endpoint.addHandler(
           "/refused",
           call -> {
-            call.markEndless();
+            call.markEndless(() -> false);
             call.sendText(503, "no free slot");
           });
       endpoint.markStarted();
@@ -101,7 +106,7 @@ class LostClientTest {
       endpoint.addHandler(
           "/stream",
           call -> {
-            call.markEndless();
+            call.markEndless(() -> false);
             OutputStream body = call.openStream(200, "text/plain");
             body.write(backlog);
             body.flush();
@@ -125,13 +130,42 @@ class LostClientTest {
     }
   }
 
+  /** The client stops reading. Unless it is lost, its slot is needed. */
+  private static void assertStreamEnds(int backlogBytes, boolean isClientLost, Duration timeout)
+      throws Exception {
+    var backlogSent = new Semaphore(0);
+    var failure = new CompletableFuture<IOException>();
+    try (var endpoint =
+            new HttpEndpoint(
+                new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofSeconds(5), 32);
+        var client = SocketChannel.open(StandardProtocolFamily.INET)) {
+      endpoint.addHandler(
+          "/stream", call -> streamLines(call, backlogBytes, backlogSent, !isClientLost, failure));
+      endpoint.markStarted();
+      client.setOption(StandardSocketOptions.SO_RCVBUF, 4096);
+      client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
+      client.write(UTF_8.encode("GET /stream HTTP/1.1\r\n\r\n"));
+      assertThat(client.read(ByteBuffer.allocate(1000))).isPositive();
+      backlogSent.acquire();
+      assertThat(failure).isNotDone();
+
+      if (isClientLost) {
+        // The socket drops every packet from now on, as if its machine were lost.
+        NativeSocketOptions.setOption(client, IPPROTO_IP, IP_MINTTL, 255);
+      }
+
+      assertThat(failure).as("the stream's end").succeedsWithin(timeout);
+    }
+  }
+
   /** The lines are too few to fill the send buffer, so no write blocks. */
   private static void streamLines(
       HttpCall call,
       int backlogBytes,
       Semaphore backlogSent,
+      boolean isSlotNeeded,
       CompletableFuture<IOException> failure) {
-    call.markEndless();
+    call.markEndless(() -> isSlotNeeded);
     try {
       OutputStream body = call.openStream(200, "text/plain");
       body.write(new byte[backlogBytes]);
