@@ -115,6 +115,10 @@ final class Member {
     soleControllerVerifier.verifyMetadata();
     heartbeats.start(
         current -> {
+          // The process is exiting, and the shards have not received this metadata.
+          if (cache.hasNodeLeft(node.self().id())) {
+            return;
+          }
           cache.markCurrent();
           shards.forEach(shard -> shard.getLoop().execute(() -> shard.onMetadataCurrent(current)));
         });

@@ -138,6 +138,11 @@ final class MetadataCache {
     return lostNodes;
   }
 
+  /** Returns whether {@code nodeId} was removed or declared lost. */
+  boolean hasNodeLeft(int nodeId) {
+    return metadata.hasNodeLeft(nodeId) || getLostNodes().contains(nodeId);
+  }
+
   /** Returns the lost nodes that the controller has yet to record. */
   List<Integer> listUnrecordedLostNodes() {
     return declaredLostNodes.stream().filter(nodeId -> !metadata.hasNodeLeft(nodeId)).toList();

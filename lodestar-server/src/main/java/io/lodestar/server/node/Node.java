@@ -320,8 +320,7 @@ public final class Node {
   private void onMetadataChanged() {
     MetadataCache current = requireNonNull(cache);
     Member started = member;
-    if (current.getMetadata().hasNodeLeft(self.id())
-        || current.getLostNodes().contains(self.id())) {
+    if (current.hasNodeLeft(self.id())) {
       listener.onFailure(new NodeRemovedException(self.id()));
     } else if (started != null) {
       try {

@@ -59,6 +59,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private MemoryDisk.FaultInjector diskFault = MemoryDisk.FaultInjector.NONE;
+  private Duration exitDelay = Duration.ZERO;
   private boolean haltAllowed;
   private boolean powerLossPending;
   private boolean removed;
@@ -149,7 +150,11 @@ public final class SimulatedNode {
             cause -> {
               if (cause instanceof NodeRemovedException) {
                 removed = true;
-                started.kill();
+                if (exitDelay.isZero()) {
+                  started.kill();
+                } else {
+                  simulation.schedule(exitDelay, started::kill);
+                }
               } else {
                 started.halt("the node failed: " + cause, cause);
               }
@@ -217,6 +222,11 @@ public final class SimulatedNode {
   /** Runs {@code fault} before each disk operation. It may fail it, or end the process. */
   public void setDiskFault(MemoryDisk.FaultInjector fault) {
     diskFault = fault;
+  }
+
+  /** Keeps the event loops running for {@code delay} after a removal, as a real process does. */
+  public void setExitDelay(Duration delay) {
+    exitDelay = delay;
   }
 
   /** Decides whether the node may stop itself, which otherwise fails the simulation. */
