@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -31,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The addresses of each cluster's nodes, as empty objects in the blob store. A sole seed that has
- * lost its disk has no other way to find its cluster.
+ * The addresses of each cluster's nodes, as empty objects in the blob store. Seeds that have all
+ * lost their disks find their cluster by them.
  */
 public final class MemberRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(MemberRegistry.class);
@@ -81,30 +82,50 @@ public final class MemberRegistry {
 
   /** Completes with the other members of each cluster to which {@code address} has belonged. */
   public CompletableFuture<SortedMap<UUID, List<Address>>> findFormerPeers(Address address) {
-    return Futures.callBlocking(
-            executor,
-            loop,
-            () -> {
-              SortedMap<UUID, List<Address>> clusters = new TreeMap<>();
-              for (String name : blobs.list(DIRECTORY)) {
-                Matcher matcher = OBJECT_NAME.matcher(name);
-                if (matcher.matches()) {
-                  clusters
-                      .computeIfAbsent(UUID.fromString(matcher.group(1)), _ -> new ArrayList<>())
-                      .add(Address.parse(URLDecoder.decode(matcher.group(2), UTF_8)));
-                }
-              }
-              clusters.values().removeIf(members -> !members.contains(address));
-              clusters.values().forEach(members -> members.remove(address));
-              return clusters;
+    return listFormerPeers(List.of(address)).thenApply(this::addAnnouncedPeers);
+  }
+
+  /**
+   * Completes with the other members of each cluster to which one of {@code seeds} has belonged. If
+   * the store is not listed within {@code timeoutNanos}, these are only the announced peers.
+   */
+  public CompletableFuture<SortedMap<UUID, List<Address>>> findNonSeedMembers(
+      List<Address> seeds, long timeoutNanos) {
+    return Futures.withTimeout(loop, timeoutNanos, listFormerPeers(seeds))
+        .exceptionally(
+            failure -> {
+              LOG.warn("Cannot list {}: {}", blobs.getLocation(DIRECTORY), failure.toString());
+              return new TreeMap<>();
             })
-        .thenApply(
-            clusters -> {
-              announcedPeers.forEach(
-                  (clusterId, peer) ->
-                      clusters.computeIfAbsent(clusterId, _ -> new ArrayList<>()).add(peer));
-              return clusters;
-            });
+        .thenApply(this::addAnnouncedPeers);
+  }
+
+  private CompletableFuture<SortedMap<UUID, List<Address>>> listFormerPeers(
+      List<Address> addresses) {
+    return Futures.callBlocking(
+        executor,
+        loop,
+        () -> {
+          SortedMap<UUID, List<Address>> clusters = new TreeMap<>();
+          for (String name : blobs.list(DIRECTORY)) {
+            Matcher matcher = OBJECT_NAME.matcher(name);
+            if (matcher.matches()) {
+              clusters
+                  .computeIfAbsent(UUID.fromString(matcher.group(1)), _ -> new ArrayList<>())
+                  .add(Address.parse(URLDecoder.decode(matcher.group(2), UTF_8)));
+            }
+          }
+          clusters.values().removeIf(members -> Collections.disjoint(members, addresses));
+          clusters.values().forEach(members -> members.removeAll(addresses));
+          return clusters;
+        });
+  }
+
+  private SortedMap<UUID, List<Address>> addAnnouncedPeers(
+      SortedMap<UUID, List<Address>> clusters) {
+    announcedPeers.forEach(
+        (clusterId, peer) -> clusters.computeIfAbsent(clusterId, _ -> new ArrayList<>()).add(peer));
+    return clusters;
   }
 
   /**

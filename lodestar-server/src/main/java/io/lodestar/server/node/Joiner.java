@@ -24,8 +24,10 @@ import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeRpcs.Description;
 import io.lodestar.server.history.MemberRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,14 +44,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Obtains the metadata for a node that has none. It joins the cluster that a seed belongs to. The
  * first seed creates a cluster only after every seed has said that it belongs to none, so a seed
- * with a new disk never starts a second cluster next to its old one. A sole seed asks its former
- * peers instead, which it finds in the {@link MemberRegistry}.
+ * with a new disk never starts a second cluster next to its old one. Since all seeds may have new
+ * disks, it also asks their former peers, which it finds in the {@link MemberRegistry}.
  */
 final class Joiner {
   private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long JOIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LISTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** How long several seeds wait for former peers, which stay off during a restore. */
+  private static final long FORMER_PEER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int ATTEMPTS_PER_LOG_LINE = 30;
 
   private final ServerConfig config;
@@ -64,6 +71,8 @@ final class Joiner {
   private int attemptCount;
   private boolean hasRequestedJoin;
   private boolean hasRecordedCreation;
+  private boolean hasFoundFormerCluster;
+  private @Nullable Long formerPeerDeadlineNanos;
 
   /** Whether a node that the last attempt asked did not answer. */
   private boolean hasMissingAnswer;
@@ -145,6 +154,11 @@ final class Joiner {
         .toList();
   }
 
+  private List<CompletableFuture<Description>> describeFormerPeers(
+      Map<UUID, List<Address>> clusters) {
+    return describeNodes(clusters.values().stream().flatMap(List::stream).distinct().toList());
+  }
+
   private CompletableFuture<ClusterMetadata> queryFormerPeers() {
     return registry
         .findFormerPeers(candidate.address())
@@ -156,9 +170,7 @@ final class Joiner {
             })
         .thenCompose(
             clusters -> {
-              var calls =
-                  describeNodes(
-                      clusters.values().stream().flatMap(List::stream).distinct().toList());
+              var calls = describeFormerPeers(clusters);
               return Futures.collectSuccessful(calls)
                   .thenCompose(
                       descriptions -> chooseFormerCluster(clusters.keySet(), descriptions, calls));
@@ -170,10 +182,7 @@ final class Joiner {
       Set<UUID> clusterIds,
       List<Description> descriptions,
       List<CompletableFuture<Description>> calls) {
-    List<Description> members =
-        descriptions.stream()
-            .filter(peer -> peer.clusterId() != null && clusterIds.contains(peer.clusterId()))
-            .toList();
+    List<Description> members = filterMembers(descriptions, clusterIds).toList();
     if (!members.isEmpty()) {
       return chooseCluster(members, calls);
     }
@@ -189,15 +198,82 @@ final class Joiner {
                         .collect(Collectors.joining(" and "))));
       }
     }
-    if (loop.getNanoTime() - startNanos < SeedAnnouncer.LISTENING_NANOS) {
-      throw new RpcException(RpcError.UNAVAILABLE, "a sole seed listens for its former peers");
-    }
+    checkListeningEnded();
     if (!clusterIds.isEmpty() && identity == null) {
       LOG.warn(
           "No node of the former clusters {} at this address has its data directory. Their history stays in 'blob.location'; 'lodestar table restore' recovers their tables",
           clusterIds);
     }
     return querySeeds();
+  }
+
+  /** Runs on the first of several seeds, once all have said that they belong to no cluster. */
+  private CompletableFuture<ClusterMetadata> queryNonSeedMembers(List<Description> founders) {
+    checkListeningEnded();
+    return registry
+        .findNonSeedMembers(seeds, LISTING_TIMEOUT_NANOS)
+        .thenCompose(
+            clusters -> {
+              var calls = describeFormerPeers(clusters);
+              return Futures.collectSuccessful(calls)
+                  .thenCompose(
+                      descriptions -> {
+                        List<Description> members =
+                            filterMembers(descriptions, clusters.keySet()).toList();
+                        return joinOrCreateCluster(members, calls, founders);
+                      });
+            });
+  }
+
+  private CompletableFuture<ClusterMetadata> joinOrCreateCluster(
+      List<Description> members,
+      List<CompletableFuture<Description>> calls,
+      List<Description> founders) {
+    List<Description> seedUsers = members.stream().filter(this::usesSeeds).toList();
+    if (!seedUsers.isEmpty()) {
+      hasFoundFormerCluster = true;
+      return chooseCluster(seedUsers, calls);
+    }
+    if (hasFoundFormerCluster) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE, "the former cluster of the seeds " + seeds + " no longer answers");
+    }
+    if (calls.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+      if (formerPeerDeadlineNanos == null) {
+        formerPeerDeadlineNanos = loop.getNanoTime() + FORMER_PEER_TIMEOUT_NANOS;
+      }
+      String problem = "a former peer of the seeds " + seeds + " does not answer";
+      if (loop.getNanoTime() - formerPeerDeadlineNanos < 0) {
+        throw new RpcException(RpcError.UNAVAILABLE, problem);
+      }
+      LOG.warn("Assuming that the former cluster is lost, although {}", problem);
+    }
+    ClusterMetadata created = createCluster(founders);
+    // Several seeds can create a cluster during a blob outage, so they do not wait for this.
+    var _ = registry.recordCreation(created.clusterId());
+    return completedFuture(created);
+  }
+
+  /** Returns false if the cluster of {@code peer} has released the addresses of all seeds. */
+  private boolean usesSeeds(Description peer) {
+    byte[] delta = peer.delta();
+    return !Collections.disjoint(peer.seeds(), seeds)
+        || (delta != null && SeedAnnouncer.hasSeedAsMember(decodeMetadata(delta), seeds));
+  }
+
+  private void checkListeningEnded() {
+    if (loop.getNanoTime() - startNanos < SeedAnnouncer.LISTENING_NANOS) {
+      throw new RpcException(RpcError.UNAVAILABLE, "the first seed listens for its former peers");
+    }
+  }
+
+  private static Stream<Description> filterMembers(List<Description> peers, Set<UUID> clusterIds) {
+    return peers.stream()
+        .filter(peer -> peer.clusterId() != null && clusterIds.contains(peer.clusterId()));
+  }
+
+  private static ClusterMetadata decodeMetadata(byte[] delta) {
+    return ClusterMetadata.fromDelta(MetadataCodec.decode(delta));
   }
 
   private void scheduleRetry(String cause) {
@@ -225,7 +301,7 @@ final class Joiner {
         descriptions.stream()
             .map(Description::delta)
             .filter(Objects::nonNull)
-            .map(delta -> ClusterMetadata.fromDelta(MetadataCodec.decode(delta)))
+            .map(Joiner::decodeMetadata)
             .max(Comparator.comparingLong(ClusterMetadata::version));
     if (newest.isPresent()) {
       return joinExistingCluster(newest.get());
@@ -240,12 +316,11 @@ final class Joiner {
       throw new RpcException(
           RpcError.UNAVAILABLE, "none of the seeds " + seeds + " has the cluster's metadata yet");
     }
+    if (seeds.size() > 1) {
+      return queryNonSeedMembers(descriptions);
+    }
     ClusterMetadata created = createCluster(descriptions);
     CompletableFuture<?> recorded = registry.recordCreation(created.clusterId());
-    // Several seeds can create a cluster during a blob outage.
-    if (seeds.size() > 1) {
-      return completedFuture(created);
-    }
     return recorded.handle(
         (_, failure) -> {
           if (failure != null) {
@@ -285,9 +360,7 @@ final class Joiner {
     return new LeaderClient(NodeInfo.NO_NODE, loop, new RpcServer(loop), client, () -> metadata)
         .callLeader(
             ControllerRpcs.JOIN, new ControllerRpcs.Join(candidate, state), JOIN_TIMEOUT_NANOS)
-        .thenApply(
-            update ->
-                ClusterMetadata.fromDelta(MetadataCodec.decode(requireNonNull(update.delta()))))
+        .thenApply(update -> decodeMetadata(requireNonNull(update.delta())))
         .thenCompose(this::joinExistingCluster);
   }
 

@@ -15,11 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets a sole seed find its cluster if it has lost its disk and the {@link MemberRegistry} looks
- * empty, as on a volume that is not mounted: a few members call it continually.
+ * Lets the first seed find its cluster if all seeds have lost their disks and the {@link
+ * MemberRegistry} looks empty, as on a volume that is not mounted: a few members call it
+ * continually.
  */
 final class SeedAnnouncer {
-  /** How long a sole seed listens for announcements before it creates a cluster. */
+  /** How long the first seed listens for announcements before it creates a cluster. */
   static final long LISTENING_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -42,15 +43,20 @@ final class SeedAnnouncer {
         });
   }
 
-  /** Calls the sole seed of {@code node}, if it has one, until {@code isStopping} holds. */
+  static boolean hasSeedAsMember(ClusterMetadata metadata, List<Address> seeds) {
+    return seeds.stream().anyMatch(seed -> metadata.findMember(seed) != null);
+  }
+
+  /** Calls the first seed, unless {@code node} is a seed, until {@code isStopping} holds. */
   static void announceMember(NodeContext node, BooleanSupplier isStopping) {
     List<Address> seeds = node.config().get(Settings.SEEDS);
-    if (seeds.size() != 1 || seeds.contains(node.self().address()) || isStopping.getAsBoolean()) {
+    if (seeds.contains(node.self().address()) || isStopping.getAsBoolean()) {
       return;
     }
     ClusterMetadata metadata = node.metadata().get();
-    if (metadata.findMember(seeds.getFirst()) != null
+    if (hasSeedAsMember(metadata, seeds)
         && metadata.getMembers().stream()
+            .filter(member -> !seeds.contains(member.info().address()))
             .limit(MAX_ANNOUNCER_COUNT)
             .anyMatch(member -> member.info().id() == node.self().id())) {
       node.rpcClient()

@@ -1,0 +1,166 @@
+package io.lodestar.testkit.simulation.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.config.Settings;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All three seeds of a cluster of six nodes are drained, and then start with empty disks. */
+class EmptySeedsTest {
+  enum StoreState {
+    AVAILABLE,
+    FAILING,
+    UNMOUNTED
+  }
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 6, Map.of());
+  private final SimulatedAdmin admin = new SimulatedAdmin(cluster);
+  private final List<SimulatedNode> seeds = cluster.getNodes().subList(0, 3);
+  private final List<SimulatedNode> peers = cluster.getNodes().subList(3, 6);
+  private final UUID clusterId = cluster.getNode(1).findMetadata().orElseThrow().clusterId();
+
+  @BeforeEach
+  void drainAndWipeSeeds() {
+    admin.insertRows(admin.createTable("stock", 2), 1);
+    for (SimulatedNode seed : seeds) {
+      admin.call(
+          AdminRpcs.DRAIN_NODE,
+          new AdminRpcs.DrainNode(new UUID(0, seed.getId()), seed.getId(), false, Long.MAX_VALUE));
+    }
+    cluster.pollUntil(
+        "the seeds have no replicas",
+        () ->
+            seeds.stream()
+                .allMatch(
+                    seed ->
+                        seed.listBuckets().isEmpty()
+                            && !seed.findMetadata()
+                                .orElseThrow()
+                                .controller()
+                                .isHostedBy(seed.getId())));
+    simulation.runFor(Duration.ofSeconds(10));
+    seeds.forEach(seed -> seed.replaceDisk(new MemoryDisk()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void seedsRejoinTheirRunningCluster(StoreState storeState) {
+    if (storeState == StoreState.FAILING) {
+      cluster.getBlobs().setFaultInjector((_, _) -> true);
+    } else if (storeState == StoreState.UNMOUNTED) {
+      seeds.forEach(seed -> seed.mountBlobs(new MemoryFileIO()));
+    }
+
+    assertThat(startSeeds()).containsExactly(clusterId, clusterId, clusterId);
+    assertRow(admin);
+  }
+
+  @Test
+  void seedsRejoinAfterShortPartition() {
+    seeds.forEach(seed -> simulation.getNetwork().partition(seed.getHostName(), listPeerHosts()));
+    simulation.schedule(Duration.ofSeconds(6), simulation.getNetwork()::heal);
+
+    assertThat(startSeeds()).containsExactly(clusterId, clusterId, clusterId);
+  }
+
+  @Test
+  void removedSeedsCreateNoClusterWhileMembersUseThemAsSeeds() {
+    removeSeeds();
+
+    assertThat(startSeeds()).isEmpty();
+    assertThat(seeds.getFirst().isRemoved()).as("its node.id is that of a removed node").isTrue();
+  }
+
+  @Test
+  void addressesThatRunningClusterNoLongerUsesFormNewCluster() {
+    removeSeeds();
+    cluster.setSeeds(listAddresses(peers));
+    peers.forEach(SimulatedNode::kill);
+    peers.forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.setSeeds(listAddresses(seeds));
+
+    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seedsCreateClusterForRestoreAfterLossOfAllNodes(boolean peersReturn) {
+    peers.forEach(peer -> peer.replaceDisk(new MemoryDisk()));
+    if (peersReturn) {
+      peers.forEach(SimulatedNode::start);
+    }
+
+    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+    var newAdmin = new SimulatedAdmin(cluster);
+    newAdmin.await(newAdmin.getClient().getAdmin().restoreTableAsync("stock", "stock", null, 3));
+    assertRow(newAdmin);
+  }
+
+  @Test
+  void seedsCreateClusterDuringBlobOutageAfterLossOfAllNodes() {
+    peers.forEach(SimulatedNode::destroy);
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+
+    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "empty-seeds-miss-stopped-cluster", symptom = "the seeds' clusters")
+  void seedsWaitForStoppedMembers() {
+    peers.forEach(SimulatedNode::kill);
+
+    assertThat(startSeeds()).as("the seeds' clusters").isEmpty();
+  }
+
+  /** Returns the cluster id of each seed that belongs to a cluster 30 s after the start. */
+  private List<UUID> startSeeds() {
+    seeds.forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(30));
+    return seeds.stream()
+        .flatMap(seed -> seed.findMetadata().stream())
+        .map(ClusterMetadata::clusterId)
+        .toList();
+  }
+
+  private void removeSeeds() {
+    seeds.forEach(
+        seed -> admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(seed.getId(), false)));
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private List<String> listPeerHosts() {
+    return peers.stream().map(SimulatedNode::getHostName).toList();
+  }
+
+  private static List<Address> listAddresses(List<SimulatedNode> nodes) {
+    return nodes.stream()
+        .map(node -> new Address(node.getHostName(), Settings.DEFAULT_PORT))
+        .toList();
+  }
+
+  private static void assertRow(SimulatedAdmin admin) {
+    Table table = admin.await(admin.getClient().openTableAsync("stock"));
+    assertThat(admin.await(table.lookupRowAsync(Row.of("id", 0L)))).isPresent();
+  }
+}
