@@ -6,7 +6,9 @@ import static io.lodestar.cli.cluster.ClusterFixture.getNode;
 import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.primitives.Bytes;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanReader;
@@ -16,8 +18,15 @@ import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -194,7 +203,49 @@ class NodeLifecycleIT {
       cluster.processes.restoreDisk(3, formerDisk);
 
       assertThatThrownBy(cluster.processes::startAll)
-          .hasMessageContainingAll("node 3 exited", "belong to another cluster");
+          .hasMessageContainingAll(
+              "node 3 exited", "the seeds refuse this node", "one side belongs to cluster");
     }
+  }
+
+  @Test
+  void namesProtocolVersionsIfSeedsRunAnotherRelease() throws IOException {
+    String reason = "protocol version 3 is not supported; expected 1";
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      IntStream.rangeClosed(1, 3).forEach(cluster.processes::killNode);
+
+      try (var _ = startRefusingSeed(cluster.processes.getNode(1).getAddress(), reason);
+          var _ = startRefusingSeed(cluster.processes.getNode(2).getAddress(), reason)) {
+        // The node may exit before the launcher has seen it listen.
+        var _ = catchThrowable(() -> cluster.processes.startNode(3));
+        LocalNode node = cluster.processes.getNode(3);
+        assertThat(Polling.pollUntil(Duration.ofMinutes(1), () -> !node.isRunning())).isTrue();
+        assertThat(node.readLogTail()).contains(reason).doesNotContain("another cluster");
+      }
+    }
+  }
+
+  /** Answers each handshake with the permanent refusal of an earlier release. */
+  private static ServerSocket startRefusingSeed(Address address, String reason) throws IOException {
+    var body = new ByteWriter();
+    body.writeBoolean(true);
+    body.writeString(reason);
+    var prefix = new ByteWriter();
+    prefix.writeInt(-body.getLength());
+    var seed = new ServerSocket(address.port(), 50, InetAddress.getByName(address.host()));
+    Thread.startVirtualThread(
+        () -> {
+          while (!seed.isClosed()) {
+            try (Socket socket = seed.accept()) {
+              socket
+                  .getOutputStream()
+                  .write(Bytes.concat(prefix.toByteArray(), body.toByteArray()));
+              socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+            } catch (IOException _) {
+              // The node reset the connection, or the test has ended.
+            }
+          }
+        });
+    return seed;
   }
 }

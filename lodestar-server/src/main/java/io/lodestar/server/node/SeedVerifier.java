@@ -12,8 +12,8 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
-import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -53,29 +53,34 @@ final class SeedVerifier {
     List<Address> seeds = config.get(Settings.SEEDS);
     Futures.collectAll(seeds.stream().map(this::checkRefusal).toList())
         .thenAccept(
-            refusals -> {
+            answers -> {
+              List<String> refusals = answers.stream().flatMap(Optional::stream).toList();
               if (isDone.getAsBoolean()) {
                 return;
               }
-              if (Collections.frequency(refusals, true) <= seeds.size() / 2) {
+              if (refusals.size() <= seeds.size() / 2) {
                 loop.schedule(INTERVAL_NANOS, this::verifySeeds);
               } else {
                 onFailure.accept(
                     new ConfigException(
-                        "%s belongs to cluster %s, but the seeds %s belong to another cluster or refuse this node's credentials"
-                            .formatted(config.get(Settings.DATA_DIRECTORY), clusterId, seeds)));
+                        "%s belongs to cluster %s, but the seeds refuse this node: %s"
+                            .formatted(config.get(Settings.DATA_DIRECTORY), clusterId, refusals)));
               }
             });
   }
 
-  private CompletableFuture<Boolean> checkRefusal(Address seed) {
+  /** Gives the reason for which {@code seed} refuses this node, if it does. */
+  private CompletableFuture<Optional<String>> checkRefusal(Address seed) {
     return NodeRpcs.describeNode(
             rpcClient, seed, new ControllerRpcs.FetchMetadata(Long.MAX_VALUE, NodeInfo.NO_NODE))
         .handle(
             (description, failure) ->
                 failure != null
-                    ? RpcException.from(failure).getError() == RpcError.UNAUTHENTICATED
-                    : description.clusterId() != null
-                        && !description.clusterId().equals(clusterId));
+                    ? Optional.of(RpcException.from(failure))
+                        .filter(error -> error.getError() == RpcError.UNAUTHENTICATED)
+                        .map(RpcException::getMessage)
+                    : Optional.ofNullable(description.clusterId())
+                        .filter(seedClusterId -> !seedClusterId.equals(clusterId))
+                        .map(seedClusterId -> seed + " belongs to cluster " + seedClusterId));
   }
 }
