@@ -283,6 +283,24 @@ class StatusPageIT {
     }
   }
 
+  /** Whether the node has stored its commit index depends on an election between the kills. */
+  @Test
+  void showsNoExactHistoryLagAfterKillOfAllNodes() {
+    var spec = ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "1h");
+    try (var cluster = new ClusterFixture(directory.resolve("cluster"), spec)) {
+      writeRows(cluster.client.createTable(createSpec("stock", 3)), 1);
+      openPage(cluster, 3);
+      waitUntil("history lags", () -> readLagSeconds() >= 2);
+      cluster.processes.killNode(1);
+      cluster.processes.killNode(2);
+
+      restartNodeOfPage(cluster, 3, cluster.processes::killNode);
+
+      assertThat(readField("History lag")).matches("unknown|at least \\d+ s");
+      assertThat(readField("Rows, at most")).isEqualTo("–");
+    }
+  }
+
   @Test
   void raisesNoAlarmForNewTable() {
     try (var cluster =

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
@@ -52,14 +53,19 @@ class LostClientTest {
     assertStreamEnds(0, /* isClientLost= */ false, Duration.ofSeconds(10));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 60000", "5, 59999"})
+  void clientIsNotLostAfterOnePacketOrAShortOutage(int retransmissionCount, int silenceMillis) {
+    assertThat(createTcpInfo(retransmissionCount, silenceMillis).isPeerLost(Duration.ofMinutes(1)))
+        .isFalse();
+  }
+
   /** ICMP errors revert the backoff, so the count soon exceeds a signed byte. */
   @ParameterizedTest
   @ValueSource(ints = {2, 128, 255})
   void clientIsLostAfterAnyCountOfRetransmissions(int retransmissionCount) {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(TcpInfo.LENGTH).put(2, (byte) retransmissionCount).putInt(56, 60_000);
-
-    assertThat(new TcpInfo(bytes).isPeerLost(Duration.ofMinutes(1))).isTrue();
+    assertThat(createTcpInfo(retransmissionCount, 60_000).isPeerLost(Duration.ofMinutes(1)))
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -73,12 +79,7 @@ class LostClientTest {
                 new Address("127.0.0.1", 0), TransportConfig.DEFAULT, clientTimeout, 32);
         var client = new Socket()) {
       endpoint.addHandler("/finite", call -> call.sendText(200, body));
-      endpoint.addHandler(
-          "/refused",
-          call -> {
-            call.markEndless(() -> false);
-            call.sendText(503, "no free slot");
-          });
+      endpoint.addHandler("/refused", LostClientTest::refuseStream);
       endpoint.markStarted();
       String requests =
           (followsRefusedStream ? "GET /refused HTTP/1.1\r\n\r\n" : "")
@@ -112,12 +113,15 @@ class LostClientTest {
             body.flush();
             streamEnd.acquireUninterruptibly();
           });
+      endpoint.addHandler("/refused", LostClientTest::refuseStream);
       endpoint.markStarted();
       client.setReceiveBufferSize(4096);
       client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
       client
           .getOutputStream()
-          .write("GET /stream HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+          .write(
+              "GET /refused HTTP/1.1\r\n\r\nGET /stream HTTP/1.1\r\nConnection: close\r\n\r\n"
+                  .getBytes(UTF_8));
       assertThat(client.getInputStream().read()).isEqualTo('H');
 
       // The intervals between the window probes grow beyond the timeout.
@@ -128,6 +132,21 @@ class LostClientTest {
     } finally {
       streamEnd.release();
     }
+  }
+
+  /**
+   * Its check for a stalled client must end with it, and not affect the connection's next request.
+   */
+  private static void refuseStream(HttpCall call) throws IOException {
+    call.markEndless(() -> true);
+    call.sendText(503, "no free slot");
+  }
+
+  private static TcpInfo createTcpInfo(int retransmissionCount, int silenceMillis) {
+    return new TcpInfo(
+        ByteBuffer.allocate(TcpInfo.LENGTH)
+            .put(2, (byte) retransmissionCount)
+            .putInt(56, silenceMillis));
   }
 
   /** The client stops reading. Unless it is lost, its slot is needed. */
