@@ -41,7 +41,11 @@ public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
   private record Leader(
-      Leadership leadership, TableAdmin tables, TableDropper dropper, NodeAdmin nodes) {}
+      Leadership leadership,
+      TableAdmin tables,
+      TableDropper dropper,
+      NodeAdmin nodes,
+      PlacementDriver placement) {}
 
   private final NodeContext node;
   private final LeaderClient client;
@@ -49,6 +53,7 @@ public final class Controller {
   private final AgeModule age;
   private final ControllerReplica replica;
   private final Executor planningExecutor;
+  private final DowntimeTracker downtime;
   private @Nullable Leader leader;
 
   public Controller(NodeContext node, LeaderClient client, ReplicaHost host) {
@@ -58,6 +63,8 @@ public final class Controller {
     replica = new ControllerReplica(node, host, state, new RoleListener());
     age = new AgeModule(node.config().get(Settings.HISTORY_PLAN_LIFETIME));
     addModule(age);
+    downtime =
+        new DowntimeTracker(node.controlLoop(), client, node.config().get(Settings.REPAIR_DELAY));
     client.setLocalLeaderId(() -> findReplica().map(Replica::getLeaderId).orElse(NodeInfo.NO_NODE));
     registerRpc(ControllerRpcs.PING, (_, request) -> completedFuture(request));
     registerRpc(
@@ -66,8 +73,7 @@ public final class Controller {
     registerRpc(
         ControllerRpcs.FETCH_METADATA,
         (current, request) -> current.leadership().fetchMetadata(request));
-    registerRpc(
-        ControllerRpcs.GET_STATUS, (current, _) -> getConfirmedStatus(current.leadership()));
+    registerRpc(ControllerRpcs.GET_STATUS, (current, _) -> getConfirmedStatus(current));
     registerRpc(ControllerRpcs.JOIN, (current, request) -> current.nodes().joinNode(request));
     registerRpc(
         ControllerRpcs.REMOVE_NODE, (current, request) -> current.nodes().removeNode(request));
@@ -100,6 +106,7 @@ public final class Controller {
   /** Opens, updates or removes this node's replica, as the node's durable metadata says. */
   public void updateMetadata(ClusterMetadata metadata) {
     replica.updatePlacement(metadata.controller());
+    downtime.setPolling(findReplica().isPresent());
   }
 
   /** Returns this node's replica, if it is a member of the controller. */
@@ -114,20 +121,22 @@ public final class Controller {
 
   /** Returns the cluster's status, if this node leads the controller. */
   public Optional<ClusterStatus> findStatus() {
-    return Optional.ofNullable(leader).map(current -> buildStatus(current.leadership()));
+    return Optional.ofNullable(leader).map(this::buildStatus);
   }
 
   /** Ends a leader's periodic work, before the replica's host is closed. */
   public void close() {
+    downtime.setPolling(false);
     replica.onLeadershipLost();
   }
 
   /** Waits for the first reports to a new leader, which would otherwise show every node down. */
-  private CompletableFuture<ClusterStatus> getConfirmedStatus(Leadership leadership) {
-    return leadership
+  private CompletableFuture<ClusterStatus> getConfirmedStatus(Leader current) {
+    return current
+        .leadership()
         .waitForFirstReports()
         .thenCompose(_ -> replica.confirmLeadership())
-        .thenApply(_ -> buildStatus(leadership));
+        .thenApply(_ -> buildStatus(current));
   }
 
   private CompletableFuture<TableInfo> addColumn(Leader current, AdminRpcs.AddColumn request) {
@@ -143,10 +152,11 @@ public final class Controller {
     return current.tables().restoreColumns(new UUID(random.nextLong(), random.nextLong()), stored);
   }
 
-  private ClusterStatus buildStatus(Leadership leadership) {
+  private ClusterStatus buildStatus(Leader current) {
     return StatusBuilder.buildStatus(
-        leadership.getMetadata(),
-        leadership.getTracker(),
+        current.leadership().getMetadata(),
+        current.leadership().getTracker(),
+        current.placement().findUnspreadGroups(),
         node.self().id(),
         state.getModules().stream().flatMap(module -> module.listProblems().stream()).toList());
   }
@@ -185,15 +195,17 @@ public final class Controller {
       LOG.info("Leading the controller in term {}", raftReplica.getTerm());
       var leadership = new Leadership(node, state, replica, age, planningExecutor);
       var dropper = new TableDropper(node.controlLoop(), leadership, state.getModules());
+      var placement = new PlacementDriver(node, leadership, raftReplica, downtime);
       leader =
           new Leader(
               leadership,
               new TableAdmin(leadership, state.getModules()),
               dropper,
               new NodeAdmin(
-                  leadership, node.controlLoop(), node.config().get(Settings.COMPLETE_NODE_COUNT)));
+                  leadership, node.controlLoop(), node.config().get(Settings.COMPLETE_NODE_COUNT)),
+              placement);
       state.getModules().forEach(ControllerModule::onLeadershipGained);
-      new PlacementDriver(node, leadership, raftReplica).runRound();
+      placement.runRound();
       dropper.runRound();
     }
 

@@ -21,6 +21,7 @@ import io.lodestar.server.placement.CompleteNodePlanner;
 import io.lodestar.server.placement.MovePlanner;
 import io.lodestar.server.placement.PlanningInput;
 import io.lodestar.server.placement.PlanningInput.IncompleteGroup;
+import io.lodestar.server.placement.RackSpreader;
 import io.lodestar.server.replication.Replica;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -51,12 +52,18 @@ final class PlacementDriver {
   private final Leadership leadership;
   private final NodeTracker tracker;
   private final Replica controllerReplica;
+  private final DowntimeTracker downtime;
   private final Set<Integer> silentNodes = new HashSet<>();
   private final SilentNodeUpdater silentNodeUpdater;
   private @Nullable PlannedState plannedState;
   private long roundCount;
 
-  PlacementDriver(NodeContext node, Leadership leadership, Replica controllerReplica) {
+  PlacementDriver(
+      NodeContext node,
+      Leadership leadership,
+      Replica controllerReplica,
+      DowntimeTracker downtime) {
+    this.downtime = downtime;
     this.node = node;
     this.leadership = leadership;
     this.controllerReplica = controllerReplica;
@@ -83,6 +90,20 @@ final class PlacementDriver {
               node.controlLoop()
                   .schedule(TimeUnit.MILLISECONDS.toNanos(intervalMillis), this::runRound);
             });
+  }
+
+  /** See {@link RackSpreader#findUnspreadGroups}. */
+  Set<Long> findUnspreadGroups() {
+    return RackSpreader.findUnspreadGroups(
+        leadership.getMetadata(), this::createInput, this::getVoters);
+  }
+
+  private List<Integer> getVoters(long groupId) {
+    if (groupId == GroupIds.CONTROLLER) {
+      return controllerReplica.getCommittedConfiguration().voters();
+    }
+    LeaderReport report = tracker.findLeaderReport(groupId);
+    return report == null ? List.of() : report.voters();
   }
 
   private CompletableFuture<Empty> recordReports() {
@@ -190,7 +211,7 @@ final class PlacementDriver {
 
     Set<Integer> failedNodes =
         silentNodes.stream()
-            .filter(nodeId -> tracker.getSilenceNanos(nodeId) >= repairDelayNanos)
+            .filter(nodeId -> getDowntimeNanos(nodeId) >= repairDelayNanos)
             .collect(Collectors.toCollection(HashSet::new));
     for (NodeReport report : tracker.listLiveReports()) {
       long stallNanos = TimeUnit.MILLISECONDS.toNanos(report.service().diskStallMillis());
@@ -230,6 +251,12 @@ final class PlacementDriver {
         config.get(Settings.CONTROLLER_REPLICA_COUNT),
         config.get(Settings.MAX_MOVES_PER_NODE),
         config.get(Settings.BALANCE_ENABLED) && hasFirstReports);
+  }
+
+  /** Includes the time under earlier leaders, unless the node has reported to this one. */
+  private long getDowntimeNanos(int nodeId) {
+    long earlierNanos = tracker.findReport(nodeId) == null ? downtime.getDowntimeNanos(nodeId) : 0;
+    return Math.max(tracker.getSilenceNanos(nodeId), earlierNanos);
   }
 
   private IncompleteGroup describeIncompleteGroup(

@@ -13,6 +13,7 @@ import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableStatus;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
@@ -51,12 +52,14 @@ public final class StatusBuilder {
 
   private final ClusterMetadata metadata;
   private final NodeTracker tracker;
+  private final Set<Long> unspreadGroupIds;
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
   private final Map<Kind, AffectedBuckets> affectedBuckets = new EnumMap<>(Kind.class);
   private final RecoveryAdvisor advisor;
 
-  private StatusBuilder(ClusterMetadata metadata, NodeTracker tracker) {
+  private StatusBuilder(ClusterMetadata metadata, NodeTracker tracker, Set<Long> unspreadGroupIds) {
+    this.unspreadGroupIds = unspreadGroupIds;
     this.metadata = metadata;
     this.tracker = tracker;
     advisor = new RecoveryAdvisor(metadata, tracker);
@@ -64,15 +67,17 @@ public final class StatusBuilder {
 
   public static ClusterStatus buildStatus(
       ClusterMetadata metadata, NodeTracker tracker, int controllerLeaderId) {
-    return buildStatus(metadata, tracker, controllerLeaderId, List.of());
+    return buildStatus(metadata, tracker, Set.of(), controllerLeaderId, List.of());
   }
 
   static ClusterStatus buildStatus(
       ClusterMetadata metadata,
       NodeTracker tracker,
+      Set<Long> unspreadGroupIds,
       int controllerLeaderId,
       List<HealthProblem> moduleProblems) {
-    return new StatusBuilder(metadata, tracker).buildStatus(controllerLeaderId, moduleProblems);
+    return new StatusBuilder(metadata, tracker, unspreadGroupIds)
+        .buildStatus(controllerLeaderId, moduleProblems);
   }
 
   private ClusterStatus buildStatus(int controllerLeaderId, List<HealthProblem> moduleProblems) {
@@ -120,6 +125,7 @@ public final class StatusBuilder {
         problems,
         Kind.UNDER_REPLICATED,
         "too few live replicas that have caught up. The data is available, with less redundancy.");
+    addRackProblems(problems);
     addNodeProblem(problems, Kind.NODES_DOWN, "Down", nodes.stream().filter(node -> !node.live()));
     addNodeProblem(
         problems,
@@ -174,6 +180,26 @@ public final class StatusBuilder {
         nodes.map(node -> "node " + node.node().id()).collect(Collectors.joining(", "));
     if (!nodeIds.isEmpty()) {
       problems.add(new HealthProblem(kind, description + ": " + nodeIds + ".", List.of()));
+    }
+  }
+
+  /** A status has at most one problem of each kind, and a missing replica takes precedence. */
+  private void addRackProblems(List<HealthProblem> problems) {
+    Set<Kind> kinds = problems.stream().map(HealthProblem::kind).collect(Collectors.toSet());
+    String description =
+        "too many replicas in one rack until a move completes. Do not stop a whole rack.";
+    if (unspreadGroupIds.contains(GroupIds.CONTROLLER)
+        && !kinds.contains(Kind.CONTROLLER_UNDER_REPLICATED)) {
+      problems.add(
+          new HealthProblem(
+              Kind.CONTROLLER_UNDER_REPLICATED, "The controller has " + description, List.of()));
+    }
+    if (!kinds.contains(Kind.UNDER_REPLICATED)) {
+      unspreadGroupIds.stream()
+          .filter(groupId -> groupId != GroupIds.CONTROLLER)
+          .map(groupId -> requireNonNull(metadata.tables().get(GroupIds.getTableId(groupId))))
+          .forEach(table -> recordAffectedBucket(Kind.UNDER_REPLICATED, table));
+      addBucketProblem(problems, Kind.UNDER_REPLICATED, description);
     }
   }
 

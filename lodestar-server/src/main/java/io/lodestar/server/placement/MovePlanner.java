@@ -39,8 +39,13 @@ public final class MovePlanner {
       ClusterMetadata metadata, PlanningInput input) {
     var planner = new MovePlanner(metadata, input);
     planner.repairGroups();
-    if (input.balancing() && !planner.plan.getTargetNodes().isEmpty()) {
+    boolean isBalancing = input.balancing() && !planner.plan.getTargetNodes().isEmpty();
+    if (isBalancing) {
       new ReplicaShedder(planner.plan).shedReplicas();
+    }
+    // This completes a repair that had too few racks, so it does not depend on balancing.
+    new RackSpreader(planner.plan).spreadGroups();
+    if (isBalancing) {
       new ReplicaBalancer(planner.plan).balanceReplicas();
       new LeaderBalancer(planner.plan, BucketWeights.weighByRate(metadata, input.loads()))
           .balanceLeaders();

@@ -2,10 +2,8 @@ package io.lodestar.server.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.placement.DiskSpace.Headroom;
 import java.util.ArrayList;
@@ -15,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Moves replicas to spread each bucket over racks, and each table and the total over nodes. */
+/** Moves replicas to spread each table and the total over nodes. */
 final class ReplicaBalancer {
   /** Nodes may differ by this fraction of their replicas, since every move copies an index. */
   static final double TOLERANCE = 0.05;
@@ -35,13 +33,11 @@ final class ReplicaBalancer {
   }
 
   void balanceReplicas() {
-    int domainCount = Racks.countDomains(plan.getTargetNodes());
     for (TableMetadata table : metadata.tables().values()) {
       Map<Integer, List<Long>> groupsByNode = new TreeMap<>();
       for (int bucket = 0; bucket < table.buckets().size(); bucket++) {
         long groupId = table.info().getGroupId(bucket);
         if (plan.isSettled(groupId)) {
-          spreadOverRacks(groupId, domainCount);
           plan.getReplicas(groupId)
               .forEach(
                   nodeId ->
@@ -50,31 +46,6 @@ final class ReplicaBalancer {
       }
       balanceTable(plan.getTableReplicas(table.info().id()), groupsByNode);
     }
-  }
-
-  private void spreadOverRacks(long groupId, int domainCount) {
-    List<Integer> replicas = plan.getReplicas(groupId);
-    if (Racks.countDomains(Lists.transform(replicas, metadata::getNode))
-        >= Math.min(domainCount, replicas.size())) {
-      return;
-    }
-    LoadCounts load = plan.getTableReplicas(GroupIds.getTableId(groupId));
-    int sourceId =
-        replicas.stream()
-            .filter(
-                nodeId -> Racks.countConflicts(metadata, metadata.getNode(nodeId), replicas) > 0)
-            .max(Comparator.comparingInt(load::getNodeCount))
-            .orElseThrow();
-    plan.getTargetNodes().stream()
-        .filter(
-            node ->
-                !replicas.contains(node.id())
-                    && hasCapacity(node.id(), groupId)
-                    && Racks.countConflicts(metadata, node, replicas) == 0)
-        .min(Comparator.comparingInt(node -> load.getNodeCount(node.id())))
-        .map(node -> MovePlan.replaceNode(replicas, sourceId, node.id()))
-        .filter(plan::hasMoveCapacity)
-        .ifPresent(newReplicas -> plan.moveGroup(groupId, newReplicas));
   }
 
   private void balanceTable(LoadCounts load, Map<Integer, List<Long>> groupsByNode) {

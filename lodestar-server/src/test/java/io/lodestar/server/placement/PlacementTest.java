@@ -164,6 +164,24 @@ class PlacementTest {
   }
 
   @Test
+  void movesControllerOutOfSeedsRack() {
+    var cluster = new PlacementFixture(5, id -> id == 5 ? "c" : id == 4 ? "b" : "a");
+    cluster.runUntilBalanced();
+
+    assertThat(cluster.getMetadata().controller().replicas()).containsExactly(1, 4, 5);
+  }
+
+  @Test
+  void leavesNoMajorityOfFiveReplicasInOneRack() {
+    var cluster = new PlacementFixture(5, id -> id <= 3 ? "a" : id == 4 ? "c" : "b");
+    cluster.createTable(12, 5);
+    cluster.addNodes(1);
+    cluster.runUntilBalanced();
+
+    assertThat(cluster.listReplicaSets()).allMatch(set -> set.containsAll(List.of(4, 5, 6)));
+  }
+
+  @Test
   void growsControllerToOddSize() {
     var cluster = new PlacementFixture(1, _ -> "");
     cluster.addNodes(1);
