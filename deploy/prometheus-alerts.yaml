@@ -27,14 +27,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A live node has a stalled disk or an unready replica of the controller; 'lodestar node list' names it."
+          summary: "A live node has a stalled disk or an unready replica of the controller, or the controller's replicas share a rack; see 'lodestar node list'."
 
       - alert: LodestarBucketsUnderReplicated
         expr: max by (table) (lodestar_problem{kind="under_replicated"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Some buckets of table {{ $labels.table }} lack a live replica."
+          summary: "Some buckets of table {{ $labels.table }} lack a live replica, or have too many in one rack."
 
       - alert: LodestarControllerUnavailable
         expr: max(lodestar_controller_leader) == 0
