@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The status counted live voters and ignored their racks.
 
-**Fix.** The status reports `under_replicated` or `controller_under_replicated` while a group's voters share a rack and a move to a better placement is in progress or possible. It uses the planner's own search, so a cluster that has no other rack, or no disk space there, stays healthy. The existing kinds were reused to leave the protocol unchanged.
+**Fix.** The status reports `under_replicated` or `controller_under_replicated` while a group's voters share a rack and a move to a better placement is in progress or possible. It uses the planner's own search, so a cluster that has no other rack, or no disk space there, stays healthy. A first version missed the step in which the old and the new replica both vote. The existing kinds were reused to leave the protocol unchanged.
 
 **Tests.** `RackScenarioTest.clusterIsDegradedUntilVotersSpanAllRacks` failed before the fix. `clusterIsHealthyWithoutThirdRack` checks the opposite case. The reproduction passes.
 

@@ -74,13 +74,19 @@ public final class RackSpreader {
     }
   }
 
-  /** Ignores the additional voter that a move within one rack has for a moment. */
   private static boolean isMovingApart(
       ClusterMetadata metadata, BucketPlacement placement, List<Integer> voters) {
-    return placement.phase() == BucketPlacement.Phase.MOVING
-        && voters.size() <= placement.replicas().size()
-        && placement.getHosts().containsAll(voters)
-        && sumConflicts(metadata, voters) > sumConflicts(metadata, placement.replicas());
+    if (placement.phase() != BucketPlacement.Phase.MOVING
+        || !placement.getHosts().containsAll(voters)) {
+      return false;
+    }
+    // The new replica, which is the last, votes before the old one leaves. Counting both would
+    // report every move within one rack.
+    List<Integer> oldVoters = new ArrayList<>(voters);
+    if (voters.size() > placement.replicas().size()) {
+      oldVoters.remove(/* element */ placement.replicas().getLast());
+    }
+    return sumConflicts(metadata, oldVoters) > sumConflicts(metadata, placement.replicas());
   }
 
   private static int sumConflicts(ClusterMetadata metadata, List<Integer> nodeIds) {
