@@ -158,7 +158,10 @@ final class BucketChangelog implements Changelog {
 
   @Override
   public boolean hasUnappliedEntries() {
-    return bucket.getReplica().getLastIndex() > bucket.getReplica().getAppliedIndex();
+    // During a handover, proposals have their timestamps but are not in the log yet.
+    BucketLeader leader = bucket.findLeader();
+    return (leader != null && leader.hasUnappliedProposals())
+        || bucket.getReplica().getLastIndex() > bucket.getReplica().getAppliedIndex();
   }
 
   @Override

@@ -148,6 +148,10 @@ final class BucketLeader implements Proposer.RunListener {
     return ineffectiveWriteCount;
   }
 
+  boolean hasUnappliedProposals() {
+    return proposer.hasUnappliedProposals();
+  }
+
   Timestamper getTimestamper() {
     return timestamper;
   }

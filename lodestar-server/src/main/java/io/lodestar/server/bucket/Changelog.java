@@ -76,7 +76,7 @@ public interface Changelog {
   /** Returns the timestamp of the last applied entry. No later change has an earlier one. */
   long getLastTimestampMicros();
 
-  /** Returns whether the log has entries whose changes are not part of this changelog yet. */
+  /** Returns whether any logged or proposed entry is not part of this changelog yet. */
   boolean hasUnappliedEntries();
 
   /** Reads the clock from which a leader takes its timestamps. */

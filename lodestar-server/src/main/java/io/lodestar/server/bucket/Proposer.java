@@ -67,6 +67,10 @@ final class Proposer {
     requestSeal();
   }
 
+  boolean hasUnappliedProposals() {
+    return !proposals.isEmpty();
+  }
+
   boolean isEntryFull() {
     return entry.getLength() >= TARGET_ENTRY_BYTES;
   }
