@@ -109,9 +109,7 @@ final class ReaderRoutes {
     for (int attempt = 1; ; attempt++) {
       try {
         if (request == null) {
-          request =
-              newRequest.apply(
-                  callController(call, ReaderRpcs.GET_VERSION, Empty.INSTANCE).version());
+          request = newRequest.apply(fetchBaseVersion(call));
         }
         if (callController(call, method, request).applied()) {
           return;
@@ -128,6 +126,16 @@ final class ReaderRoutes {
     }
     // An earlier attempt may have applied before the conflicting edit.
     throw new HttpException(504, "the reader was edited concurrently; repeat the request");
+  }
+
+  /** Returns a version that precedes the edits that the client makes after it abandons the call. */
+  private long fetchBaseVersion(HttpCall call) {
+    long version = callController(call, ReaderRpcs.GET_VERSION, Empty.INSTANCE).version();
+    if (call.isAbandoned()) {
+      throw new HttpException(
+          503, "the request was delayed and the client has closed the connection; repeat it");
+    }
+    return version;
   }
 
   private <Q, R> R callController(HttpCall call, RpcMethod<Q, R> method, Q request) {

@@ -102,6 +102,10 @@ final class HttpExchange implements AutoCloseable {
     connection.checkHeadBytes();
   }
 
+  boolean isAbandoned() {
+    return connection.isRequestAbandoned();
+  }
+
   long getMinArrivalNanos() {
     return minArrivalNanos;
   }
