@@ -14,5 +14,6 @@ Any test that creates a table could fail in that way on an overloaded machine. A
 **Rejected.** Waiting before every refusal would let the client start further attempts, so that a refusal for a stopped node would become an unknown outcome.
 
 **Test.** `ControllerTest.createsTableDespitePauseOfAllNodes` failed with that message for each seed before the fix.
+On three real nodes with pauses of 3.5 s, five of six creations were refused before the fix, and none after it.
 
 **Cost.** If a node is down, a creation or drain right after a stall of the controller waits up to 3 s.
