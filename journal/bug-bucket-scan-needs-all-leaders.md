@@ -7,4 +7,5 @@ Status: fixed.
 - **Cause:** `ScanQuery` resolved the position of all buckets, and then selected the requested ones.
 - **Fix:** It resolves the current position, a time or offsets only for the selected buckets.
 - **Test:** `BucketScanIT` fails without the fix.
+- **A regression of this fix,** found by another independent tester (a model): a dropped table's position with more buckets got status 400, not 409. The table is now checked first; `HttpApiIT.streamFollowsAndResumesFromItsPosition` fails without that.
 - **Cost:** An offset beyond the end of a bucket that is not selected is no longer refused.

@@ -8,5 +8,5 @@ Status: open.
 - **Attempts:** Reading the field as `VARCHAR` or `JSON`, or extracting it from `read_json_objects`, gives 1234567890123456.8 too, so no rewrite of the query gets the digits.
   Exporting strings would fix only this program's own files. It would also turn every `DECIMAL(18,2)` into text for other programs and for `read_json` without declared types, so we did not run it.
   What remains is to copy each input with quoted numbers, which needs DuckDB's handling of globs, compression and pipes a second time.
-- **Related:** A [wide fraction](bug-sql-json-export-invalid-fraction.md) inside a list or struct is still exported as invalid JSON.
-- **Tests:** `SqlAndImportIT.keepsAWideDecimalThroughJson` and `exportsANestedWideFractionAsValidJson` are expected to fail.
+- **Related:** A [wide fraction](bug-sql-json-export-invalid-fraction.md) inside a list or struct, or in `EXPORT DATABASE`, is still exported as invalid JSON.
+- **Tests:** `SqlAndImportIT.keepsAWideDecimalThroughJson`, `exportsADatabaseWithAWideFractionAsValidJson` and `exportsANestedWideFractionAsValidJson` are expected to fail.

@@ -1,6 +1,6 @@
 # A JSON export of a `DECIMAL(18,18)` was invalid
 
-Status: fixed for columns of that type. Inside a list or struct it is [open](bug-sql-json-changes-wide-decimals.md).
+Status: fixed for a `COPY` of columns of that type. Inside a list or struct, and in `EXPORT DATABASE`, it is [open](bug-sql-json-changes-wide-decimals.md).
 
 - **Found by** an independent tester (a model) of the clients and connectors. Build 4e0750cc has it too.
 - **Symptom:** `COPY rates TO 'rates.json'` wrote `.500000000000000000`, and neither `import` nor `sql` read the file.

@@ -281,6 +281,23 @@ class RetryTest {
   }
 
   @Test
+  void waitForTheSchemaEndsWithinTheRequestTimeout() {
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.setNodeState(nodeId, NodeState.PAUSED));
+    Write write = Write.upsert(Row.of("id", 1).withValue("price", 1));
+    var first = table.writeAsync(write);
+    cluster.runFor(Duration.ofMillis(500));
+    var second = table.writeAsync(write);
+
+    assertThat(cluster.runUntil(second::isDone)).isLessThanOrEqualTo(CONFIG.requestTimeout());
+    assertThat(awaitFailure(first).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(awaitFailure(second).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.setNodeState(nodeId, NodeState.UP));
+    assertThat(awaitFailure(table.writeAsync(write)).getCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
   void closeFailsWriteThatWaitsForTheSchema() {
     IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.setNodeState(nodeId, NodeState.PAUSED));
     var result = table.writeAsync(Write.upsert(Row.of("id", 1).withValue("price", 1)));

@@ -7,6 +7,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -175,9 +176,7 @@ final class JsonInputs {
         }
         String declaredType = statement.getToken(typeIndex).getContent();
         String type =
-            storesQuery(statement) && hasBytesBesideAlias(declaredType)
-                ? null
-                : normalizeType(declaredType);
+            storesQuery(statement) && hasAlias(declaredType) ? null : normalizeType(declaredType);
         String textType = replaceBytesType(type == null ? declaredType : type);
         if (textType != null) {
           String name = CsvScans.quoteName(statement.getToken(typeIndex - 2).getContent());
@@ -205,20 +204,23 @@ final class JsonInputs {
         && statement.getToken(kindIndex).isAnyOf("VIEW", "MACRO", "FUNCTION");
   }
 
-  /** Returns whether {@code type} spells out BLOB, and has the name of a user's type. */
-  private boolean hasBytesBesideAlias(String type) throws SQLException {
-    if (replaceBytesType(type) == null) {
-      return false;
+  /** Returns whether {@code type} refers to a user's type. */
+  private boolean hasAlias(String type) throws SQLException {
+    List<String> typeNames = new ArrayList<>();
+    for (SqlText text : SqlText.splitScript(type)) {
+      for (int index = 0; index < text.tokens().size(); index++) {
+        if (text.getToken(index + 1).isAnyOf("", ",", ")", "[", "ARRAY")) {
+          typeNames.add(text.getToken(index).getContent());
+        }
+      }
     }
-    List<Token> tokens = SqlText.splitScript(type).getFirst().tokens();
     try (PreparedStatement query =
         database
             .getConnection()
             .prepareStatement("SELECT type_name FROM duckdb_types() WHERE NOT internal")) {
       ResultSet names = query.executeQuery();
       while (names.next()) {
-        String name = names.getString(1);
-        if (tokens.stream().anyMatch(token -> token.getContent().equalsIgnoreCase(name))) {
+        if (typeNames.stream().anyMatch(names.getString(1)::equalsIgnoreCase)) {
           return true;
         }
       }

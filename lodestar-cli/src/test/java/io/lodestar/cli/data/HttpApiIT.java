@@ -426,6 +426,10 @@ class HttpApiIT {
         409,
         "the position belongs to table");
     assertError(
+        newRequest(1, "other_stream/scan?buckets=0&as_of=" + position.replace("0:2,", "0:2,1:0,")),
+        409,
+        "the position belongs to table");
+    assertError(
         newRequest(1, "other_stream/scan?as_of=" + position), 409, "the position belongs to table");
   }
 

@@ -683,6 +683,38 @@ class SqlAndImportIT {
         .containsExactly("41FF");
   }
 
+  @Test
+  void followsAReplacedStructTypeWithJsonBytes(@TempDir Path input) throws IOException {
+    Path file =
+        Files.writeString(input.resolve("v.json"), "{\"v\": {\"code\": \"a\", \"price\": 1.2345}}");
+    String script =
+        "CREATE TYPE item AS STRUCT(code BLOB, price DECIMAL(10,2)); CREATE VIEW prices AS FROM read_json('%s', columns = {v: 'item'}); CREATE OR REPLACE TYPE item AS STRUCT(code BLOB, price DECIMAL(10,4)); SELECT v.price::VARCHAR AS price FROM prices"
+            .formatted(file);
+
+    assertThat(runQuery(script).getField("price")).containsExactly("1.2345");
+  }
+
+  @Test
+  void readsJsonTextAsBytesInAViewIfAFieldHasTheNameOfAType(@TempDir Path input)
+      throws IOException {
+    Path file = Files.writeString(input.resolve("v.json"), "{\"v\": {\"code\": \"é\"}}");
+    String script =
+        "CREATE TYPE code AS INT; CREATE VIEW codes AS FROM read_json('%s', columns = {v: 'STRUCT(code BLOB)'}); SELECT hex(v.code) AS digits FROM codes"
+            .formatted(file);
+
+    assertThat(runQuery(script).getField("digits")).containsExactly("C3A9");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-json-changes-wide-decimals", symptom = "the export.*:\\.50")
+  void exportsADatabaseWithAWideFractionAsValidJson(@TempDir Path output) {
+    runQuery(
+        "CREATE TABLE rates AS SELECT 0.5::DECIMAL(18,18) AS rate; EXPORT DATABASE '%s' (FORMAT json)"
+            .formatted(output));
+
+    assertThat(output.resolve("rates.json")).content().as("the export").doesNotContain(":.");
+  }
+
   private void checkJsonAmount(Path input, String setup, String field, String type)
       throws IOException {
     Path file = input.resolve("nested.json");

@@ -69,7 +69,7 @@ public record ScanQuery(
   /** Needs no leader of another bucket than {@code selected}. */
   private TablePosition findEndOffsets(TableContext table, List<Integer> selected) {
     if (asOf != null && !Positions.isTime(asOf)) {
-      TablePosition end = parseEndOffsets(asOf);
+      TablePosition end = parseEndOffsets(asOf).bindToTable(table.getInfo());
       end.keySet().forEach(table.getInfo()::checkBucket);
       selected.forEach(
           bucket ->

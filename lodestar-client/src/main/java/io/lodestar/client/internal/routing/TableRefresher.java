@@ -9,6 +9,7 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +56,21 @@ final class TableRefresher {
                   },
                   client.getLoop());
     }
-    return nextSharedRefresh;
+    // The wait for the current refresh counts toward the request timeout.
+    CompletableFuture<TableInfo> result = nextSharedRefresh.copy();
+    EventLoop.Timer timer =
+        client
+            .getLoop()
+            .schedule(
+                client.getConfig().requestTimeout().toNanos(),
+                () ->
+                    result.completeExceptionally(
+                        new LodestarException(
+                            ErrorCode.UNAVAILABLE,
+                            "the schema of table '"
+                                + definition.getInfo().name()
+                                + "' did not arrive within the request timeout")));
+    return result.whenComplete((unused, cause) -> timer.cancel());
   }
 
   CompletableFuture<TableInfo> fetchPlacement(AdminRpcs.PlacementQuery query) {
