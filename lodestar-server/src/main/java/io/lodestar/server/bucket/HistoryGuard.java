@@ -58,9 +58,6 @@ public final class HistoryGuard {
   /** The entries up to this one count as served by an earlier process, committed or not. */
   private long assumedServedIndex;
 
-  /** Whether history has equaled this log in this process, so that no other disks wrote it. */
-  private boolean hasMatchedHistory;
-
   HistoryGuard(Bucket bucket, BucketContext context) {
     this.bucket = bucket;
     loop = context.loop();
@@ -173,9 +170,7 @@ public final class HistoryGuard {
   long getServedEndOffset(long historyTimestampMicros) {
     // After a restart, served changes look like a deposed leader's tail. Such a tail normally
     // precedes its successor's changes, so a log that ends after history counts as served.
-    boolean mayBeServed =
-        !hasMatchedHistory
-            && bucket.getChangelog().getLastTimestampMicros() > historyTimestampMicros;
+    boolean mayBeServed = bucket.getChangelog().getLastTimestampMicros() > historyTimestampMicros;
     return unservedEpoch == bucket.getEpoch().number() && !mayBeServed
         ? unservedOffset
         : bucket.getEndOffset();
@@ -185,7 +180,6 @@ public final class HistoryGuard {
   void resetComparison() {
     comparison = Comparison.UNKNOWN;
     equalOffset = 0;
-    hasMatchedHistory = false;
     unservedEpoch = -1;
     isConflictLogged = false;
   }
@@ -232,7 +226,6 @@ public final class HistoryGuard {
     long tieredOffset = 0;
     if (result == Comparison.EQUAL) {
       equalOffset = Math.max(equalOffset, end.offset());
-      hasMatchedHistory = true;
       tieredOffset = end.offset();
     } else if (result == Comparison.UNKNOWN
         && !bucket.isLeader()

@@ -75,11 +75,8 @@ final class WalRecovery {
     WalId.Value walId = segments.isEmpty() ? null : files.getWalId().readId();
     boolean isUpgrade = walId == null && !segments.isEmpty();
     Witness.State stateAtPath = witness.read();
-    boolean isConfirmedAtPath = stateAtPath != null && isConfirmedBy(stateAtPath);
-    boolean isRollbackAtNewPath =
-        isUpgrade && isConfirmedAtPath && witness.isNewerThanUpgradedRuns();
     Witness.State ownState =
-        isConfirmedAtPath
+        stateAtPath != null && isConfirmedBy(stateAtPath)
             ? stateAtPath
             : witness.readStateById(isUpgrade ? witness.readUpgradedId() : walId);
     Witness.State end =
@@ -100,10 +97,7 @@ final class WalRecovery {
         !isIntact
             || isBehind
             // A confirmed WAL without an id is the result of a rollback.
-            || (isUpgrade
-                && !isConfirmed
-                && !isRollbackAtNewPath
-                && witness.hasClientWriteSinceUpgrade())
+            || (isUpgrade && !isConfirmed && witness.hasClientWriteSinceUpgrade())
             || (walId != null && end != null && witness.lacksClientWrite(walId, end));
     long provenStartId = !hasLostData && state != null && isConfirmed ? state.startId() : 0;
     if (hasLostData) {
@@ -125,8 +119,7 @@ final class WalRecovery {
     if (isUpgrade && provenStartId != 0) {
       witness.recordUpgrade(newId);
     }
-    Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement || isRollbackAtNewPath);
-    witness.recordWitnessNames();
+    Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement);
     if (walId != null) {
       witness.recordKnownClientWrite(walId, startId);
     }

@@ -329,33 +329,6 @@ public final class Witness {
     return readRecord(findWriteSinceUpgradeRecord()) != null;
   }
 
-  /** Returns whether this witness was created after the last start of an upgraded WAL. */
-  synchronized boolean isNewerThanUpgradedRuns() throws IOException {
-    WitnessNameList list = findNameList();
-    return list != null
-        && legacy != null
-        && list.excludesNames(List.of(getFileName(), legacy.getFileName()));
-  }
-
-  /** Records the existing witnesses for {@link #isNewerThanUpgradedRuns}, after an upgrade. */
-  synchronized void recordWitnessNames() throws IOException {
-    WitnessNameList list = findNameList();
-    if (list != null
-        && legacy != null
-        && (writeSinceUpgrade != null || hasClientWriteSinceUpgrade())) {
-      list.recordNames(getFileName().substring(legacy.getFileName().length()));
-    }
-  }
-
-  private @Nullable WitnessNameList findNameList() {
-    Witness record = findOwnerRecord("upgraded-names");
-    return record == null ? null : new WitnessNameList(disk, record.path);
-  }
-
-  private String getFileName() {
-    return path.getFileName().toString();
-  }
-
   private @Nullable Witness findUpgradeMark(WalId.@Nullable Value walId) {
     return walId == null ? null : findOwnerRecord("%016x-upgraded".formatted(walId.id()));
   }

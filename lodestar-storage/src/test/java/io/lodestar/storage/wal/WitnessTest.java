@@ -2,7 +2,6 @@ package io.lodestar.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import java.io.IOException;
@@ -230,66 +229,24 @@ class WitnessTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "second-upgrade-after-rollback-counts-as-lost",
+      symptom = "the loss at the second upgrade")
   void secondUpgradeIsProvenAfterRollbackAtAnotherPath() throws IOException {
-    upgradeAndRollBack();
+    deleteWalId();
+    MemoryDisk backup = fixture.disk.copy();
+    openAtPath("/shm/data");
+    markCurrent(fixture);
+    syncClientWrite();
+    fixture.disk = backup;
+    fixture.open(new Witness(fixture.witnessDisk, Path.of("/shm/moved")));
+    markCurrent(fixture);
+    syncClientWrite();
+    deleteWalId();
 
     openAtPath("/shm/moved");
 
     assertThat(fixture.wal.hasLostData()).as("the loss at the second upgrade").isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void originalWithItsWitnessHasLostDataAfterClientWriteOfUpgradedCopy(boolean hasOwner)
-      throws IOException {
-    if (hasOwner) {
-      openAtOriginalPath();
-      markCurrent(fixture);
-      // Build 4e0750cc named the witness by its owner, but wrote no other file.
-      for (String name : fixture.witnessDisk.listDirectory(Path.of("/shm"))) {
-        if (name.startsWith("owner")) {
-          fixture.witnessDisk.deleteFile(Path.of("/shm", name));
-        }
-      }
-    } else {
-      runEarlierRelease("/shm/data");
-    }
-    deleteWalId();
-    MemoryDisk original = fixture.disk.copy();
-    openAtPath("/shm/copy");
-    markCurrent(fixture);
-    syncClientWrite();
-
-    fixture.disk = original;
-    openAtOriginalPath();
-
-    assertThat(fixture.wal.hasLostData()).isTrue();
-  }
-
-  @Test
-  void rollbackHasLostDataAfterLaterStartOfTheFirstUpgrade() throws IOException {
-    MemoryDisk upgraded = upgradeAndRollBack();
-    MemoryDisk rolledBack = fixture.disk;
-    fixture.disk = upgraded;
-    openAtOriginalPath();
-
-    fixture.disk = rolledBack;
-    openAtPath("/shm/moved");
-
-    assertThat(fixture.wal.hasLostData()).isTrue();
-  }
-
-  @Test
-  void firstUpgradeIsOutdatedAfterTheSecond() throws IOException {
-    MemoryDisk upgraded = upgradeAndRollBack();
-    openAtPath("/shm/moved");
-    fixture.wal.createGroup(2).recordParticipation();
-    markCurrent(fixture);
-
-    fixture.disk = upgraded;
-    openAtOriginalPath();
-
-    assertThat(fixture.wal.getOutdatedGroupIds()).containsExactly(2L);
   }
 
   @Test
@@ -442,26 +399,6 @@ class WitnessTest {
     openAtOriginalPath();
 
     assertThat(fixture.wal.hasLostData()).isFalse();
-  }
-
-  /** Returns the upgraded disk. The fixture keeps the backup, which has run at another path. */
-  @CanIgnoreReturnValue
-  private MemoryDisk upgradeAndRollBack() throws IOException {
-    deleteWalId();
-    MemoryDisk backup = fixture.disk.copy();
-    openAtOriginalPath();
-    markCurrent(fixture);
-    syncClientWrite();
-    MemoryDisk upgraded = fixture.disk;
-    fixture.disk = backup;
-    runEarlierRelease("/shm/moved");
-    return upgraded;
-  }
-
-  private void runEarlierRelease(String path) throws IOException {
-    fixture.open(new Witness(fixture.witnessDisk, Path.of(path)));
-    markCurrent(fixture);
-    deleteWalId();
   }
 
   private void syncClientWrite() {

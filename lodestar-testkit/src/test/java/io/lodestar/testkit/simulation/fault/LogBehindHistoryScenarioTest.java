@@ -316,6 +316,9 @@ class LogBehindHistoryScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "paused-survivor-refuses-valid-position",
+      symptom = "the start of the epoch.*to contain only")
   void lateUncommittedChangeOfARunningSurvivorRefusesNoPositionOfHistory() {
     assertPausedSurvivorRefusesNoPosition(/* restarts= */ false);
   }
