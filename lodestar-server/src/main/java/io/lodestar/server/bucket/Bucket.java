@@ -438,6 +438,7 @@ public final class Bucket implements StateMachine {
       leader = null;
       earlierIneffectiveWriteCount += stopped.getIneffectiveWriteCount();
       stopped.stop();
+      lookups.onLeadershipLost();
       rows.getIndex().setFollower(true);
       context.listener().onLeadershipChange(changelog);
     }

@@ -19,7 +19,9 @@ import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.RowLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,9 @@ final class Lookups {
     }
 
     final void refuseUnreadable(Throwable cause) {
-      refuse(Refusal.NOT_READY, "the index cannot be read: " + cause.getMessage());
+      if (readingLookups.remove(this)) {
+        refuse(Refusal.NOT_READY, "the index cannot be read: " + cause.getMessage());
+      }
     }
 
     /** Returns false, having refused or deferred the lookup, if it cannot be answered now. */
@@ -112,13 +116,16 @@ final class Lookups {
           row.clear();
         }
         case ABSENT -> respond(null);
-        case NEEDS_IO -> index.read(key, 0, key.length, hash, BucketIndex.ReadPurpose.LOOKUP, this);
+        case NEEDS_IO -> {
+          readingLookups.add(this);
+          index.read(key, 0, key.length, hash, BucketIndex.ReadPurpose.LOOKUP, this);
+        }
       }
     }
 
     @Override
     public void onRow(@Nullable IndexRow found) {
-      if (checkAnswerable()) {
+      if (readingLookups.remove(this) && checkAnswerable()) {
         respond(found);
       }
     }
@@ -199,13 +206,14 @@ final class Lookups {
 
     private void readPage(long startSortKey, int readBytes) {
       IndexCursor cursor = index.openScan(prefix, 0, prefix.length, hash, startSortKey);
+      readingLookups.add(this);
       cursor.readBatch(
           readBytes,
           new IndexCursor.Callback() {
             @Override
             public void onBatch(RowBatch rows, boolean isLast) {
               cursor.close();
-              if (checkAnswerable()) {
+              if (readingLookups.remove(PrefixLookup.this) && checkAnswerable()) {
                 handleBatch(rows, isLast, startSortKey, readBytes);
               }
             }
@@ -228,6 +236,9 @@ final class Lookups {
   private final RowValidator validator = new RowValidator();
   private final IndexRow row = new IndexRow();
 
+  /** The unanswered lookups that wait for a callback of the index. */
+  private final Set<Lookup> readingLookups = new LinkedHashSet<>();
+
   Lookups(
       BucketContext context,
       Replica replica,
@@ -241,6 +252,13 @@ final class Lookups {
     this.table = table;
     this.bucket = bucket;
     this.isServing = isServing;
+  }
+
+  /** Redirects the lookups that wait for the disk to the next leader, since a read may hang. */
+  void onLeadershipLost() {
+    List<Lookup> refused = List.copyOf(readingLookups);
+    readingLookups.clear();
+    refused.forEach(Lookup::onRefused);
   }
 
   /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */

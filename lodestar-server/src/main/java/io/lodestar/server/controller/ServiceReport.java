@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * @param overdueLagMillis by table id, the history lags that exceed the limit
  * @param recoveryBlocked whether a recovering replica has waited longer than an election takes
  * @param stalledGroupIds led buckets whose entries have not committed for several seconds
- * @param diskStallMillis for how long a write of the WAL has been pending, if that is overdue; else
- *     0
+ * @param diskStallMillis for how long a write of the WAL or a disk call of an index has been
+ *     pending, if that is overdue; else 0
  */
 public record ServiceReport(
     List<Long> readOnlyGroupIds,

@@ -122,7 +122,7 @@ final class NodeReporter {
         Map.of(),
         nowNanos - lastUnblockedNanos > ServiceChecker.MAX_RECOVERY_WAIT_NANOS,
         List.of(),
-        ServiceChecker.getOverdueStallMillis(controllerWal),
+        ServiceChecker.getOverdueStallMillis(controllerWal.getStallNanos()),
         conditions);
   }
 

@@ -6,7 +6,6 @@ import io.lodestar.server.bucket.HistoryLagMeter;
 import io.lodestar.server.controller.ServiceReport;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
-import io.lodestar.storage.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -102,7 +101,8 @@ final class ServiceChecker {
             .filter(entry -> nowNanos - entry.getValue().startNanos() > MAX_STALL_NANOS)
             .map(Map.Entry::getKey)
             .toList(),
-        getOverdueStallMillis(shard.getWal()),
+        getOverdueStallMillis(
+            Math.max(shard.getWal().getStallNanos(), shard.getIndex().getStallNanos())),
         List.copyOf(conditions));
   }
 
@@ -114,9 +114,8 @@ final class ServiceChecker {
     return meter.getMinLagMillis();
   }
 
-  /** Returns {@link ServiceReport#diskStallMillis}. Runs on the loop of {@code wal}. */
-  static long getOverdueStallMillis(Wal wal) {
-    long stallNanos = wal.getStallNanos();
+  /** Returns {@link ServiceReport#diskStallMillis} for a stall of {@code stallNanos}. */
+  static long getOverdueStallMillis(long stallNanos) {
     return stallNanos > MAX_STALL_NANOS ? TimeUnit.NANOSECONDS.toMillis(stallNanos) : 0;
   }
 }

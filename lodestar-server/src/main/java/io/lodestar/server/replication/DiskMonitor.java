@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides from the WAL's syncs and free space whether this shard should lead. A disk is slow only
- * in comparison with those of its peers, since a handover gains nothing otherwise.
+ * Decides from the WAL's syncs, free space and index stalls whether this shard should lead. A disk
+ * is slow only in comparison with those of its peers, since a handover gains nothing otherwise.
  */
 final class DiskMonitor {
   private static final Logger logger = LoggerFactory.getLogger(DiskMonitor.class);
@@ -62,6 +62,7 @@ final class DiskMonitor {
   private boolean hasSlowSyncInTick;
   private int penaltyTicks;
   private boolean stalled;
+  private boolean isIndexStalled;
   private boolean healthy = true;
 
   DiskMonitor(Wal wal, int stallTicks) {
@@ -97,6 +98,14 @@ final class DiskMonitor {
     cpuRatio = DECAY_FACTOR * cpuRatio + (1 - DECAY_FACTOR) * Math.min(ratio, 1);
   }
 
+  /**
+   * A stalled index makes the shard unhealthy, but not {@link #isStalled}: its log works, and it
+   * must remain electable in case the indexes of all replicas stall.
+   */
+  void setIndexStalled(boolean isIndexStalled) {
+    this.isIndexStalled = isIndexStalled;
+  }
+
   /** Returns the recent time of a sync, or 0 if there has been none for a stall timeout. */
   private long getSyncNanos() {
     boolean isIdle = tickCount - lastSyncTickCount > stallTicks;
@@ -129,12 +138,16 @@ final class DiskMonitor {
     stalled = syncing && ++syncTicks > stallTicks;
     boolean isSlow = updateSlowness();
     penaltyTicks =
-        stalled || isSlow ? PENALTY_TIMEOUTS * stallTicks : Math.max(0, penaltyTicks - 1);
+        stalled || isSlow || isIndexStalled
+            ? PENALTY_TIMEOUTS * stallTicks
+            : Math.max(0, penaltyTicks - 1);
     // A WAL above its maximum size is no reason to hand over: the followers hold the same entries.
     boolean isDiskFull = wal.getSpacePressure().isAtLeast(SpacePressure.DISK_FULL);
     healthy = penaltyTicks == 0 && !isDiskFull;
     if (wasHealthy && isDiskFull) {
       logger.warn("The WAL's disk is full; handing over leadership");
+    } else if (wasHealthy && isIndexStalled) {
+      logger.warn("A disk call of the index has not returned; handing over leadership");
     } else if (wasHealthy && !healthy) {
       logger.warn(
           "The WAL's disk is slow, at {} ms per sync; handing over leadership",

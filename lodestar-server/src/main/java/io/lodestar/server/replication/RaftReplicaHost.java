@@ -17,6 +17,7 @@ import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.server.replication.ReplicaQueue.Kind;
+import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -69,6 +70,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final PacedTask readTask;
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
+  private @Nullable ShardIndex index;
   private long backlogBytes;
 
   private long electionCount;
@@ -155,6 +157,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   public void deleteGroup(long groupId) {
     closeReplica(groupId);
     storedGroups.delete(groupId);
+  }
+
+  @Override
+  public void monitorIndex(ShardIndex index) {
+    this.index = index;
   }
 
   @Override
@@ -394,6 +401,10 @@ public final class RaftReplicaHost implements ReplicaHost {
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
     peers.tick();
     disk.recordCpuRatio((double) cpuDemandNanos.getAsLong() / (double) options.tickNanos());
+    if (index != null) {
+      index.advanceStallClock(options.tickNanos());
+      disk.setIndexStalled(index.getStallNanos() > options.stallTicks() * options.tickNanos());
+    }
     if (disk.tick(syncing)) {
       replicas.values().forEach(HostedReplica::wake);
     }

@@ -5,6 +5,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.raft.DiskState;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
+import io.lodestar.storage.index.ShardIndex;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,6 +41,9 @@ public interface ReplicaHost {
 
   /** Like {@link #removeReplica}, for a group that no longer exists: it leaves no tombstone. */
   void deleteGroup(long groupId);
+
+  /** Advances the stall clock of {@code index} at each tick, and hands over while it stalls. */
+  void monitorIndex(ShardIndex index);
 
   /** Returns the listener for an inbound connection whose first frame is {@code PEER_HELLO}. */
   ConnectionListener acceptPeer(Connection connection);

@@ -105,6 +105,7 @@ public final class Shard {
     this.wal = wal;
     this.index = index;
     this.host = host;
+    host.monitorIndex(index);
     watermark = new TableWatermark(wal);
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));

@@ -27,6 +27,7 @@ public final class AsyncReader {
   private final Runnable onCompletions;
   private final byte[] data = new byte[AioContext.BUFFER_LENGTH];
   private final @Nullable Callback[] callbacks = new Callback[MAX_READ_COUNT];
+  private final long[] pendingNanos = new long[MAX_READ_COUNT];
   private long usedSlotMask;
   private long unsubmittedSlotMask;
   private boolean isClosed;
@@ -60,6 +61,17 @@ public final class AsyncReader {
     return Long.bitCount(usedSlotMask);
   }
 
+  /** Adds {@code tickNanos} to the age of each pending read, and returns the greatest, or 0. */
+  public long advanceClock(long tickNanos) {
+    long maxNanos = 0;
+    for (long mask = usedSlotMask; mask != 0; mask &= mask - 1) {
+      int slot = Long.numberOfTrailingZeros(mask);
+      pendingNanos[slot] += tickNanos;
+      maxNanos = Math.max(maxNanos, pendingNanos[slot]);
+    }
+    return maxNanos;
+  }
+
   /**
    * Prepares a read, or refuses it at once. {@code file} must stay open until {@link #submitReads},
    * from which on the kernel holds its own reference.
@@ -73,6 +85,7 @@ public final class AsyncReader {
       return;
     }
     callbacks[slot] = callback;
+    pendingNanos[slot] = 0;
     usedSlotMask |= 1L << slot;
     unsubmittedSlotMask |= 1L << slot;
   }

@@ -46,6 +46,8 @@ public final class DiskScheduler {
   }
 
   private static final ThreadLocal<@Nullable Queue> THREAD_QUEUE = new ThreadLocal<>();
+  private static final ThreadLocal<Boolean> IS_IN_FOREGROUND_TASK =
+      ThreadLocal.withInitial(() -> false);
 
   private final Environment environment;
   private final Disk disk;
@@ -85,14 +87,21 @@ public final class DiskScheduler {
       activity.pendingCount.incrementAndGet();
       threads.execute(
           () -> {
+            IS_IN_FOREGROUND_TASK.set(true);
             try {
               task.run();
             } finally {
+              IS_IN_FOREGROUND_TASK.set(false);
               activity.lastEndNanos = loop.getNanoTime();
               activity.pendingCount.decrementAndGet();
             }
           });
     };
+  }
+
+  /** Returns whether the calling thread runs a task of {@link #newForegroundQueue}. */
+  static boolean isInForegroundTask() {
+    return IS_IN_FOREGROUND_TASK.get();
   }
 
   /** Records a request of a foreground class that uses no thread. */

@@ -55,6 +55,11 @@ final class AsyncReadQueue {
     return true;
   }
 
+  /** See {@link AsyncReader#advanceClock}. */
+  long advanceClock(long tickNanos) {
+    return reader == null ? 0 : reader.advanceClock(tickNanos);
+  }
+
   void close() {
     isClosed = true;
     if (reader != null) {

@@ -5,6 +5,7 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
+import io.lodestar.storage.disk.PendingCalls;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.StagingArea;
@@ -26,6 +27,12 @@ final class CachedShardIndex implements ShardIndex {
   private static final Logger LOG = LoggerFactory.getLogger(CachedShardIndex.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * A background thread has a low priority, and may wait seconds for a core inside a disk call. Up
+   * to this age, such a call is a stall only while the index admits no writes.
+   */
+  private static final long MAX_BACKGROUND_CALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final int STATE_BYTES_PER_ITERATION = 8 << 10;
 
@@ -81,6 +88,13 @@ final class CachedShardIndex implements ShardIndex {
 
   /** The total length of the puts at which writes wait for merges, if those are far behind. */
   private long admittedPutBytes;
+
+  private long putBytesAtLastTick;
+
+  /** For how long the index has been full without a put. */
+  private long blockedNanos;
+
+  private long stallNanos;
 
   private volatile boolean isClosed;
 
@@ -180,6 +194,31 @@ final class CachedShardIndex implements ShardIndex {
   @Override
   public boolean isFlushFailing() {
     return isFlushFailing;
+  }
+
+  @Override
+  public void advanceStallClock(long tickNanos) {
+    long putBytes = batch.getTotalPutBytes();
+    blockedNanos = isFull() && putBytes == putBytesAtLastTick ? blockedNanos + tickNanos : 0;
+    putBytesAtLastTick = putBytes;
+    PendingCalls calls = engine.getPendingCalls();
+    calls.advanceClock(tickNanos);
+    long backgroundNanos = calls.getBackgroundAgeNanos();
+    long readNanos =
+        Math.max(
+            calls.getForegroundAgeNanos(),
+            Math.max(lookupReads.advanceClock(tickNanos), writeReads.advanceClock(tickNanos)));
+    stallNanos =
+        Math.max(
+            readNanos,
+            backgroundNanos > MAX_BACKGROUND_CALL_NANOS
+                ? backgroundNanos
+                : Math.min(backgroundNanos, blockedNanos));
+  }
+
+  @Override
+  public long getStallNanos() {
+    return stallNanos;
   }
 
   @Override

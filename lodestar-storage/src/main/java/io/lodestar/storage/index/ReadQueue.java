@@ -129,6 +129,11 @@ final class ReadQueue {
     scheduleCompletions();
   }
 
+  /** Returns the age of the oldest asynchronous read. The engine measures the workers' reads. */
+  long advanceClock(long tickNanos) {
+    return asyncReads.advanceClock(tickNanos);
+  }
+
   void close() {
     isClosed = true;
     asyncReads.close();

@@ -33,6 +33,15 @@ public interface ShardIndex {
   /** Returns whether the last attempt to flush failed, such as on a full disk. It is retried. */
   boolean isFlushFailing();
 
+  /** Updates {@link #getStallNanos}. It counts ticks, so a pause of the process is no stall. */
+  void advanceStallClock(long tickNanos);
+
+  /**
+   * Returns for how long one disk call has been delaying requests, or 0. Work that is slow, but
+   * whose calls return, is no stall.
+   */
+  long getStallNanos();
+
   /** Runs {@code callback} once, as soon as {@link #isFull} is false. */
   void whenNotFull(Runnable callback);
 

@@ -68,6 +68,21 @@ final class AsyncReaderTest {
   }
 
   @Test
+  void ageOfReadsGrowsUntilTheyComplete() {
+    for (int round = 0; round < 2; round++) {
+      runOnLoop(
+              () -> {
+                List<Read> submitted = submitRandomReads();
+                assertThat(reader.advanceClock(5)).isEqualTo(5);
+                assertThat(reader.advanceClock(5)).isEqualTo(10);
+                return submitted;
+              })
+          .forEach(this::checkData);
+      assertThat(runOnLoop(() -> reader.advanceClock(5))).isZero();
+    }
+  }
+
+  @Test
   void completesReadsOfFileThatIsClosedAfterSubmission() {
     List<Read> reads =
         runOnLoop(

@@ -2,6 +2,7 @@ package io.lodestar.storage.index.engine;
 
 import io.lodestar.core.bytes.DeduplicatedBytes;
 import io.lodestar.storage.disk.AsyncReader;
+import io.lodestar.storage.disk.PendingCalls;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -132,6 +133,9 @@ public interface IndexEngine extends AutoCloseable {
   void resumeMerges();
 
   Statistics getStatistics();
+
+  /** Returns the engine's blocking disk calls that are in progress. */
+  PendingCalls getPendingCalls();
 
   @Override
   void close();

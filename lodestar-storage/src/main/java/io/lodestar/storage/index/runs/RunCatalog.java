@@ -3,6 +3,7 @@ package io.lodestar.storage.index.runs;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.disk.PendingCalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,11 +25,13 @@ final class RunCatalog {
   private final Environment environment;
   private final Disk disk;
   private final Path directory;
+  private final PendingCalls calls;
   private volatile List<RunPartition> partitions = List.of();
   private volatile int maxRunCount;
   private boolean isClosed;
 
-  RunCatalog(Environment environment, Disk disk, Path directory) {
+  RunCatalog(Environment environment, Disk disk, Path directory, PendingCalls calls) {
+    this.calls = calls;
     this.environment = environment;
     this.disk = disk;
     this.directory = directory;
@@ -94,15 +97,16 @@ final class RunCatalog {
       throw new IOException("index " + directory + " is closed");
     }
     Path temporaryPath = directory.resolve(MANIFEST_NAME + ".tmp");
-    try (DiskFile file = disk.createFile(temporaryPath)) {
+    try (var _ = calls.beginCall();
+        DiskFile file = disk.createFile(temporaryPath)) {
       file.write(0, content, 0, content.length);
       file.sync();
     }
     try {
       // The names of the new run files must be durable before the manifest that refers to them.
-      disk.syncDirectory(directory);
-      disk.renameFile(temporaryPath, directory.resolve(MANIFEST_NAME));
-      disk.syncDirectory(directory);
+      calls.runCall(() -> disk.syncDirectory(directory));
+      calls.runCall(() -> disk.renameFile(temporaryPath, directory.resolve(MANIFEST_NAME)));
+      calls.runCall(() -> disk.syncDirectory(directory));
     } catch (IOException e) {
       // Either manifest may survive, so the files of both must stay.
       newRuns.clear();

@@ -3,6 +3,7 @@ package io.lodestar.storage.index.runs;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.FileDeleter;
+import io.lodestar.storage.disk.PendingCalls;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -26,6 +27,7 @@ final class RunDirectory {
   private final FileDeleter deleter;
   private final Disk disk;
   private final Path path;
+  private final PendingCalls calls;
   private final Map<Long, RunFile> openFiles = new ConcurrentSkipListMap<>();
 
   private long nextFileId = 1;
@@ -34,12 +36,18 @@ final class RunDirectory {
   /** Writes the files that no lookup is expected to read. */
   private Disk uncachedDisk;
 
-  RunDirectory(Disk disk, Path path, Executor deletionExecutor, FileDeleter deleter) {
+  RunDirectory(
+      Disk disk, Path path, Executor deletionExecutor, FileDeleter deleter, PendingCalls calls) {
+    this.calls = calls;
     this.deleter = deleter;
     this.deletionExecutor = deletionExecutor;
     this.disk = disk;
     uncachedDisk = disk;
     this.path = path;
+  }
+
+  PendingCalls getCalls() {
+    return calls;
   }
 
   Path getPath(long fileId) {
@@ -51,7 +59,9 @@ final class RunDirectory {
   }
 
   long getFreeBytes() throws IOException {
-    return disk.getFreeBytes(path);
+    try (var _ = calls.beginCall()) {
+      return disk.getFreeBytes(path);
+    }
   }
 
   /** Returns a file during recovery, and keeps its first reference until {@link #endRecovery}. */
@@ -86,7 +96,10 @@ final class RunDirectory {
   synchronized RunFile createFile(boolean bypassesCache) throws IOException {
     checkOpen();
     long fileId = nextFileId++;
-    DiskFile diskFile = (bypassesCache ? uncachedDisk : disk).createFile(getPath(fileId));
+    DiskFile diskFile;
+    try (var _ = calls.beginCall()) {
+      diskFile = (bypassesCache ? uncachedDisk : disk).createFile(getPath(fileId));
+    }
     RunFile file = new RunFile(this, fileId, diskFile, 0);
     openFiles.put(fileId, file);
     return file;
@@ -95,7 +108,7 @@ final class RunDirectory {
   /** Lets lookups use the page cache of a complete file that was written past it. */
   synchronized void reopenFile(RunFile file) throws IOException {
     checkOpen();
-    file.addCachedFile(disk.openFile(getPath(file.getId())));
+    calls.runCall(() -> file.addCachedFile(disk.openFile(getPath(file.getId()))));
   }
 
   /** Deletes a file in the background, because a lookup may have held its last reference. */
@@ -115,7 +128,7 @@ final class RunDirectory {
     if (!isClosed) {
       openFiles.remove(file.getId());
       closeFile(file, file.getUncachedFile());
-      try {
+      try (var _ = calls.beginCall()) {
         deleter.deleteFile(getPath(file.getId()), file.getDiskFile());
       } catch (IOException e) {
         LOG.warn("Cannot delete {}; the next start deletes it", file, e);

@@ -8,6 +8,7 @@ import io.lodestar.core.runtime.Environment;
 import io.lodestar.storage.disk.AsyncReader;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.PendingCalls;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
@@ -56,6 +57,7 @@ public final class RunEngine implements IndexEngine {
   private final Map<Long, StagingArea> recoveredStagingAreas = new TreeMap<>();
   private final LongAdder blockReadCount = new LongAdder();
   private final LongAdder flushedBytes = new LongAdder();
+  private final PendingCalls calls = new PendingCalls();
 
   public RunEngine(
       Environment environment,
@@ -67,8 +69,8 @@ public final class RunEngine implements IndexEngine {
     runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
     Executor deletionExecutor = environment.newBackgroundExecutor("index-delete", 1);
-    directory = new RunDirectory(runDisk, path, deletionExecutor, scheduler.getDeleter());
-    catalog = new RunCatalog(environment, disk, path);
+    directory = new RunDirectory(runDisk, path, deletionExecutor, scheduler.getDeleter(), calls);
+    catalog = new RunCatalog(environment, disk, path, calls);
     blockIndexes = new BlockIndexCache(memory.getBlockIndexes());
     filters = new FilterCache(memory.getFilters());
     merges = new MergeScheduler(scheduler, directory, catalog, blockIndexes, filters);
@@ -154,7 +156,7 @@ public final class RunEngine implements IndexEngine {
 
   @Override
   public void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
-    blockReadCount.add(RunSearch.searchAll(runDisk, lookups, onOutcomes));
+    blockReadCount.add(RunSearch.searchAll(runDisk, calls, lookups, onOutcomes));
   }
 
   @Override
@@ -198,6 +200,11 @@ public final class RunEngine implements IndexEngine {
         blockReadCount.sum(),
         flushedBytes.sum(),
         merges.getMergedBytes());
+  }
+
+  @Override
+  public PendingCalls getPendingCalls() {
+    return calls;
   }
 
   @Override

@@ -82,13 +82,21 @@ final class RunFile {
 
   void append(byte[] source, int count) throws IOException {
     long position = length;
-    file.write(position, source, 0, count);
+    directory.getCalls().runCall(() -> file.write(position, source, 0, count));
     length = position + count;
+  }
+
+  void writeBack() throws IOException {
+    directory.getCalls().runCall(file::writeBack);
+  }
+
+  void sync() throws IOException {
+    directory.getCalls().runCall(file::sync);
   }
 
   void read(long position, byte[] target, int count) throws CorruptIndexException {
     DiskFile bulkFile = count >= DiskScheduler.REQUEST_LENGTH / 2 ? uncachedFile : null;
-    try {
+    try (var _ = directory.getCalls().beginCall()) {
       (bulkFile != null ? bulkFile : file).read(position, target, 0, count);
     } catch (IOException e) {
       throw new CorruptIndexException(

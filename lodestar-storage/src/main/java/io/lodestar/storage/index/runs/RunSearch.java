@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.storage.disk.AsyncReader;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.FileRead;
+import io.lodestar.storage.disk.PendingCalls;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.KeyRange;
@@ -68,7 +69,8 @@ final class RunSearch {
   }
 
   /** Completes {@code lookups}, overlapping their reads, and returns the number of reads. */
-  static int searchAll(Disk disk, List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
+  static int searchAll(
+      Disk disk, PendingCalls calls, List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
     List<byte[]> buffers = Objects.requireNonNullElseGet(IDLE_BUFFERS.pollFirst(), ArrayList::new);
     List<RunSearch> searches = new ArrayList<>(lookups.size());
     for (int i = 0; i < lookups.size(); i++) {
@@ -91,7 +93,9 @@ final class RunSearch {
           decidedIndexes.add(search.index);
         }
       }
-      disk.readAll(reads);
+      try (var _ = calls.beginCall()) {
+        disk.readAll(reads);
+      }
 
       searches.clear();
       for (int i = 0; i < reads.size(); i++) {

@@ -218,13 +218,13 @@ final class RunWriter implements AutoCloseable {
     runFile.append(buffer.getArray(), buffer.getLength());
     writtenLength += buffer.getLength();
     buffer.clear();
-    runFile.getDiskFile().writeBack();
+    runFile.writeBack();
   }
 
   private void finishFile() throws IOException {
     RunFile runFile = requireNonNull(file);
     writeBuffer();
-    runFile.getDiskFile().sync();
+    runFile.sync();
     if (bypassesCache) {
       directory.reopenFile(runFile);
     }
