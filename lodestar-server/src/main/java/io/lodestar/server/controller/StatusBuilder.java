@@ -136,7 +136,7 @@ public final class StatusBuilder {
     addNodeProblem(
         problems,
         Kind.DISK_STALLED,
-        "A disk write hangs or keeps failing, so the replicas there store nothing",
+        "A disk call hangs or keeps failing, so reads wait or the replicas there store nothing",
         filterNodes(nodes, service -> service.diskStallMillis() > 0));
     problems.addAll(moduleProblems);
     problems.sort(Comparator.comparing(HealthProblem::kind));
