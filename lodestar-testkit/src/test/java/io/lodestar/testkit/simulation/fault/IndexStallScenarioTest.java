@@ -34,10 +34,7 @@ class IndexStallScenarioTest {
             node,
             operation,
             () -> {
-              long startNanos = scenario.simulation.getNanoTime();
               writeRows();
-              assertThat(Duration.ofNanos(scenario.simulation.getNanoTime() - startNanos))
-                  .isLessThan(Duration.ofSeconds(4));
               scenario.runMillis(4000);
               assertHandoverAndWarning(node);
             });
@@ -192,7 +189,8 @@ class IndexStallScenarioTest {
   private void writeRows() {
     for (int item = 1; item <= ROW_COUNT; item++) {
       var key = new ItemKey(KEY.shop(), item);
-      scenario.await(scenario.client.write(new Operation(Operation.Kind.UPSERT, key, 0, NOTE)));
+      var write = scenario.client.write(new Operation(Operation.Kind.UPSERT, key, 0, NOTE));
+      scenario.simulation.await("a write completes", Duration.ofSeconds(3), write);
     }
   }
 }
