@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `SourceIT.drainOfIdleSourceClosesLastWindow` waits until the idle status has passed the window operator, and then drains. It failed without the fix, with one subtask and with two.
 
-**Cost.** The connector reads three more private fields of Flink. As with Flink's own assigner, a subtask that is idle while another one drains can have its last rows dropped as late. The fix does not apply inside another source that wraps the reader's context.
+**Cost.** The connector reads three more private fields of Flink. As with Flink's own assigner, a subtask that is idle while another one drains [can have its rows dropped as late](bug-flink-drain-with-idle-timeout-undercounts-window.md). The fix does not apply inside another source that wraps the reader's context.

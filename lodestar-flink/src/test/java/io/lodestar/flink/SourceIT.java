@@ -2,6 +2,7 @@ package io.lodestar.flink;
 
 import static io.lodestar.flink.FlinkCluster.MANUAL_CHECKPOINTS;
 import static io.lodestar.flink.FlinkCluster.submitJob;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Row;
@@ -16,6 +17,7 @@ import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.functions.ScalarFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,21 @@ class SourceIT {
     @Override
     public void processWatermarkStatus(WatermarkStatus status) {
       isIdle = status.isIdle();
+    }
+  }
+
+  /** Holds one order in its source subtask until the second window is closed, or for a timeout. */
+  public static final class OrderGate extends ScalarFunction {
+    private static final long serialVersionUID = 1L;
+    private static volatile int blockedId;
+    private static volatile boolean isBlocking;
+
+    public boolean eval(Integer id) {
+      if (id == blockedId) {
+        isBlocking = true;
+        var unused = Polling.pollUntil(TIMEOUT, () -> WindowRecorder.ROW_COUNTS.size() == 2);
+      }
+      return true;
     }
   }
 
@@ -255,34 +273,45 @@ class SourceIT {
             TableSpec.of(source, Schema.parse("id INT, placed_at TIMESTAMP", "id"))
                 .withBucketCount(1));
     writeOrders(orders, IntStream.range(0, 2 * ROWS_PER_WINDOW));
-    WindowRecorder.ROW_COUNTS.clear();
-    try (var flink = new FlinkCluster(directory)) {
-      var settings =
-          Map.of("parallelism.default", parallelism, "table.exec.source.idle-timeout", "1ms");
-      var environment =
-          (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
-      declareOrders(environment, source, "'scan.startup.mode' = 'snapshot'");
-      environment
-          .toChangelogStream(
-              environment.sqlQuery(
-                  """
-                  SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(placed_at), INTERVAL '1' MINUTE))
-                  GROUP BY window_start, window_end
-                  """))
-          .map(row -> row.<Long>getFieldAs(0), Types.LONG)
-          .transform("WindowRecorder", Types.LONG, new WindowRecorder())
-          .setParallelism(1);
-      var job = environment.execEnv().executeAsync().getJobID();
-      Polling.waitUntil(
-          "the source is idle after the first window",
-          TIMEOUT,
-          () -> !WindowRecorder.ROW_COUNTS.isEmpty() && WindowRecorder.isIdle);
 
-      flink.stopWithSavepoint(job, true);
-    }
+    drainWindowsOnceIdle(source, parallelism, () -> {});
 
     assertThat(WindowRecorder.ROW_COUNTS)
         .containsExactly((long) ROWS_PER_WINDOW, (long) ROWS_PER_WINDOW);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-drain-with-idle-timeout-undercounts-window",
+      symptom = "the row count of the last window")
+  void drainWaitsForSubtaskThatWasIdle() throws Exception {
+    String source = "orders" + ++testIndex;
+    Table orders =
+        cluster.client.createTable(
+            TableSpec.of(source, Schema.parse("id INT, placed_at TIMESTAMP", "id"))
+                .withBucketCount(2));
+    // Bucket 1 is empty at first, so its subtask is behind the job's watermark.
+    Map<Integer, List<Integer>> idsByBucket =
+        IntStream.range(0, 2 * ROWS_PER_WINDOW)
+            .boxed()
+            .collect(groupingBy(id -> orders.upsertRow(createOrder(id)).bucket()));
+    idsByBucket.get(1).forEach(id -> orders.deleteRow(Row.of("id", id)));
+    int lastId = Collections.max(idsByBucket.get(1));
+
+    drainWindowsOnceIdle(
+        source,
+        "2",
+        () -> {
+          OrderGate.isBlocking = false;
+          OrderGate.blockedId = lastId;
+          orders.upsertRow(createOrder(lastId));
+          Polling.waitUntil("the last order is read", TIMEOUT, () -> OrderGate.isBlocking);
+        });
+
+    assertThat(WindowRecorder.ROW_COUNTS).hasSize(2);
+    assertThat(WindowRecorder.ROW_COUNTS.get(1))
+        .as("the row count of the last window")
+        .isEqualTo(idsByBucket.get(0).stream().filter(id -> id >= ROWS_PER_WINDOW).count() + 1);
   }
 
   @Test
@@ -370,6 +399,40 @@ class SourceIT {
         .as("the row counts of the windows")
         .extracting(row -> row.getValue("row_count"))
         .containsExactly((long) ROWS_PER_WINDOW, (long) ROWS_PER_WINDOW);
+  }
+
+  /** Leaves the row counts of the windows in {@link WindowRecorder}. */
+  private void drainWindowsOnceIdle(String source, String parallelism, Runnable beforeDrain)
+      throws Exception {
+    WindowRecorder.ROW_COUNTS.clear();
+    OrderGate.blockedId = -1;
+    try (var flink = new FlinkCluster(directory)) {
+      var settings =
+          Map.of("parallelism.default", parallelism, "table.exec.source.idle-timeout", "1ms");
+      var environment =
+          (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
+      environment.createTemporarySystemFunction("pass_order", OrderGate.class);
+      declareOrders(environment, source, "'scan.startup.mode' = 'snapshot'");
+      environment
+          .toChangelogStream(
+              environment.sqlQuery(
+                  """
+                  SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(placed_at), INTERVAL '1' MINUTE))
+                  WHERE pass_order(id)
+                  GROUP BY window_start, window_end
+                  """))
+          .map(row -> row.<Long>getFieldAs(0), Types.LONG)
+          .transform("WindowRecorder", Types.LONG, new WindowRecorder())
+          .setParallelism(1);
+      var job = environment.execEnv().executeAsync().getJobID();
+      Polling.waitUntil(
+          "the source is idle after the first window",
+          TIMEOUT,
+          () -> !WindowRecorder.ROW_COUNTS.isEmpty() && WindowRecorder.isIdle);
+
+      beforeDrain.run();
+      flink.stopWithSavepoint(job, true);
+    }
   }
 
   private static void declareOrders(TableEnvironment environment, String table, String option) {

@@ -4,6 +4,7 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.HealthProblem;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
@@ -97,6 +98,27 @@ class IndexStallScenarioTest {
 
     scenario.await(fault);
     scenario.verify();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "idle-index-fsync-hands-over-late", symptom = "the leader after the stall")
+  void leaderHandsOverWhenFsyncThatDelaysNoWriteHangs() {
+    scenario.stopLoad();
+    SimulatedNode node = scenario.awaitLeader();
+    var fault =
+        blockNextCall(
+            node,
+            MemoryDisk.Operation.SYNC,
+            () -> {
+              scenario.runMillis(3000);
+              assertThat(scenario.awaitLeader())
+                  .as("the leader after the stall")
+                  .isNotEqualTo(node);
+            });
+
+    flushIndex(node);
+
+    scenario.await(fault);
   }
 
   @Test
