@@ -7,6 +7,7 @@ import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.google.common.primitives.Bytes;
 import io.lodestar.client.Lodestar;
@@ -27,9 +28,12 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -209,6 +213,37 @@ class NodeLifecycleIT {
   }
 
   @Test
+  void emptySeedsFindTheirClusterIfSeedsSpellsTheirHostDifferently() throws IOException {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(4))) {
+      UUID clusterId = cluster.getStatus().clusterId();
+      String seeds =
+          IntStream.rangeClosed(1, 3)
+              .mapToObj(
+                  nodeId -> "localhost:" + cluster.processes.getNode(nodeId).getAddress().port())
+              .collect(Collectors.joining(","));
+      cluster.processes.restartAll(spec -> spec.withSetting("seeds", seeds));
+      Path members = directory.resolve("blob/members/" + clusterId);
+      Polling.waitUntil(
+          "all members are registered",
+          Duration.ofMinutes(1),
+          () ->
+              Arrays.stream(members.toFile().list()).filter(name -> name.startsWith("127")).count()
+                  == 4);
+      IntStream.rangeClosed(1, 3).forEach(cluster.processes::killNode);
+      IntStream.rangeClosed(1, 3).forEach(cluster.processes::wipeDisk);
+      LocalNode firstSeed = cluster.processes.getNode(1);
+      Files.writeString(firstSeed.getLogFile(), "");
+
+      IntStream.rangeClosed(1, 3).forEach(cluster.processes::startNode);
+
+      String start = "Started node 1 of cluster ";
+      Polling.waitUntil(
+          "node 1 has a cluster", Duration.ofMinutes(1), () -> readLog(firstSeed).contains(start));
+      assertThat(readLog(firstSeed)).contains(start + clusterId);
+    }
+  }
+
+  @Test
   void namesProtocolVersionsIfSeedsRunAnotherRelease() throws IOException {
     String reason = "protocol version 3 is not supported; expected 1";
     try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
@@ -223,6 +258,10 @@ class NodeLifecycleIT {
         assertThat(node.readLogTail()).contains(reason).doesNotContain("another cluster");
       }
     }
+  }
+
+  private static String readLog(LocalNode node) {
+    return contentOf(node.getLogFile().toFile());
   }
 
   /** Answers each handshake with the permanent refusal of an earlier release. */

@@ -24,7 +24,6 @@ import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeRpcs.Description;
 import io.lodestar.server.history.MemberRegistry;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -211,7 +210,7 @@ final class Joiner {
   private CompletableFuture<ClusterMetadata> queryNonSeedMembers(List<Description> founders) {
     checkListeningEnded();
     return registry
-        .findNonSeedMembers(seeds, LISTING_TIMEOUT_NANOS)
+        .findNonSeedMembers(listAddresses(founders), LISTING_TIMEOUT_NANOS)
         .thenCompose(
             clusters -> {
               var calls = describeFormerPeers(clusters);
@@ -229,7 +228,8 @@ final class Joiner {
       List<Description> members,
       List<CompletableFuture<Description>> calls,
       List<Description> founders) {
-    List<Description> seedUsers = members.stream().filter(this::usesSeeds).toList();
+    List<Description> seedUsers =
+        members.stream().filter(peer -> usesSeeds(peer, founders)).toList();
     if (!seedUsers.isEmpty()) {
       hasFoundFormerCluster = true;
       return chooseCluster(seedUsers, calls);
@@ -254,11 +254,21 @@ final class Joiner {
     return completedFuture(created);
   }
 
-  /** Returns false if the cluster of {@code peer} has released the addresses of all seeds. */
-  private boolean usesSeeds(Description peer) {
+  /** One removed seed's address proves nothing, since running nodes keep their old setting. */
+  private boolean usesSeeds(Description peer, List<Description> founders) {
     byte[] delta = peer.delta();
-    return !Collections.disjoint(peer.seeds(), seeds)
-        || (delta != null && SeedAnnouncer.hasSeedAsMember(decodeMetadata(delta), seeds));
+    if (peer.seeds().containsAll(seeds)) {
+      return true;
+    }
+    return delta != null
+        && listAddresses(founders).stream()
+            .map(decodeMetadata(delta)::findMember)
+            .anyMatch(Objects::nonNull);
+  }
+
+  /** The setting 'seeds' may spell these addresses differently. */
+  private static List<Address> listAddresses(List<Description> founders) {
+    return founders.stream().map(founder -> founder.node().address()).toList();
   }
 
   private void checkListeningEnded() {

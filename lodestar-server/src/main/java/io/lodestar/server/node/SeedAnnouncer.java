@@ -43,10 +43,6 @@ final class SeedAnnouncer {
         });
   }
 
-  static boolean hasSeedAsMember(ClusterMetadata metadata, List<Address> seeds) {
-    return seeds.stream().anyMatch(seed -> metadata.findMember(seed) != null);
-  }
-
   /** Calls the first seed, unless {@code node} is a seed, until {@code isStopping} holds. */
   static void announceMember(NodeContext node, BooleanSupplier isStopping) {
     List<Address> seeds = node.config().get(Settings.SEEDS);
@@ -54,7 +50,8 @@ final class SeedAnnouncer {
       return;
     }
     ClusterMetadata metadata = node.metadata().get();
-    if (hasSeedAsMember(metadata, seeds)
+    // A removed seed's address may belong to another cluster by now.
+    if (metadata.findMember(seeds.getFirst()) != null
         && metadata.getMembers().stream()
             .filter(member -> !seeds.contains(member.info().address()))
             .limit(MAX_ANNOUNCER_COUNT)

@@ -94,8 +94,9 @@ class LostClientTest {
     }
   }
 
-  @Test
-  void followedStreamSurvivesClosedReceiveWindow() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followedStreamSurvivesClosedReceiveWindow(boolean followsRefusedStream) throws Exception {
     var clientTimeout = Duration.ofSeconds(5);
     // It exceeds the client's receive buffer, and fits the server's send buffer.
     byte[] backlog = "x".repeat(20_000).getBytes(UTF_8);
@@ -120,7 +121,8 @@ class LostClientTest {
       client
           .getOutputStream()
           .write(
-              "GET /refused HTTP/1.1\r\n\r\nGET /stream HTTP/1.1\r\nConnection: close\r\n\r\n"
+              ((followsRefusedStream ? "GET /refused HTTP/1.1\r\n\r\n" : "")
+                      + "GET /stream HTTP/1.1\r\nConnection: close\r\n\r\n")
                   .getBytes(UTF_8));
       assertThat(client.getInputStream().read()).isEqualTo('H');
 

@@ -103,6 +103,32 @@ class EmptySeedsTest {
     assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
   }
 
+  @Test
+  void seedsFormNewClusterIfRunningClusterStillNamesOnlyOneOfThem() {
+    removeSeeds();
+    cluster.setSeeds(listAddresses(List.of(peers.get(0), peers.get(1), seeds.get(1))));
+    peers.forEach(SimulatedNode::kill);
+    peers.forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.setSeeds(listAddresses(seeds));
+
+    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+  }
+
+  @Test
+  void standaloneNodeAtAddressOfRemovedFirstSeedFormsItsOwnCluster() {
+    SimulatedNode node = seeds.getFirst();
+    admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), false));
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.setSeeds(listAddresses(List.of(node)));
+    node.mountBlobs(new MemoryFileIO());
+
+    node.start();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(node.findMetadata().map(ClusterMetadata::clusterId)).get().isNotEqualTo(clusterId);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void seedsCreateClusterForRestoreAfterLossOfAllNodes(boolean peersReturn) {
