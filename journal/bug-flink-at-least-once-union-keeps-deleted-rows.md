@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** `UnionRows` keeps a multiset of each key's rows. Without barrier alignment, a checkpoint contains rows that the source replays. They were stored twice, and a delete removed one.
 
-**Fix.** In that mode, a branch's new row replaces its earlier ones, so a replay is idempotent. `RetractionBuffer` records this in its state, because a job with exactly-once checkpoints can resume such a checkpoint. Other jobs are unchanged. A [later fix](bug-flink-union-of-joins-loses-updated-rows.md) removes the earlier rows at the retraction instead, and only after a restore.
+**Fix.** In that mode, a branch's new row replaces its earlier ones, so a replay is idempotent. `RetractionBuffer` records this in its state, because a job with exactly-once checkpoints can resume such a checkpoint. Other jobs are unchanged. A [later fix](bug-flink-union-of-joins-loses-updated-rows.md) removes the earlier rows at the retraction instead, if the branch has a regular join, aggregate or Top-N.
 
 **Other attempts.** Both were rejected by reading.
 

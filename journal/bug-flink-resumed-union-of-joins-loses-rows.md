@@ -6,6 +6,15 @@ Status: open.
 
 **Cause.** Such state can contain rows that the replay repeats or replaces, so a retraction also removes the older rows of its branch. In both cases, one of those is the current row.
 
+**Further triggers.** An independent tester (a model) of the Flink fixes showed the first two on real processes. The other two are by reading.
+
+| Trigger | Cause (by reading) |
+|---|---|
+| Rows are inserted and updated once while a job without checkpoints is stopped. 350 and 380 of 2,000 were missing | In a backlog, the new row overtakes both the insert and its retraction, whatever the time between the writes |
+| A job with exactly-once checkpoints resumes a savepoint of build 4e0750cc, and each join key changes once. 492 and 516 of 2,000 rows were missing, and none with `ON CONFLICT DO DEDUPLICATE` | The savepoint has no entry for the old row, so its late retraction removes the most similar row, the new one. No fix was attempted |
+| Without aligned checkpoints, the branch also has a lookup join or a filter on the time. No restore is needed | Its retractions always remove the older rows, because [one can be outdated](bug-flink-union-restores-outdated-row.md) |
+| Without aligned checkpoints, the branch's only join is a temporal one, and any update is reordered. No restore is needed | Each new row replaces the old one, because such a join can lose a retraction or have none |
+
 **Why the sink cannot decide.** With the row A in the state, `+A, -A` is either a replayed insert and a delete, or a reordered update with equal values. With B in the state, `+C, -C` is either a replay with another intermediate result and a delete, or an outdated row that B has overtaken. The first readings need a delete, and the second ones forbid it.
 
 **Attempts.**
@@ -18,4 +27,4 @@ Status: open.
 
 **Not tried.** Recording each row's join subtask would separate the readings until the job is rescaled. A stop with a savepoint could mark its state as free of duplicates, unless an operator is asynchronous.
 
-**Test.** `UnionRowsTest.twoReorderedUpdatesKeepNewestRowAfterReplay` is the expected failure.
+**Test.** `UnionRowsTest.twoReorderedUpdatesKeepNewestRowAfterReplay` and `reorderedUpdateKeepsRowAfterUpgrade` are the expected failures.

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A regression of the [fix for savepoints without checkpoints](bug-flink-savepoint-without-checkpoints-union-keeps-rows.md). The new row and the old row's retraction pass different join subtasks, so the new row can arrive first. If it expected duplicates, `UnionRows.applyChange` replaced the old row, and the late retraction then removed the new one. `AT_LEAST_ONCE` checkpoints took the same path, and lost 470 rows. Build 4e0750cc lost 484 without checkpoints.
 
-**Fix.** Only a restore causes a replay, so a job that has restored nothing keeps an exact multiset of each key's rows. After a restore, a new row no longer replaces the earlier ones. Instead, a retraction removes the newest matching row and the older rows of its branch.
+**Fix.** Only a restore causes a replay, so a job that has restored nothing keeps an exact multiset of each key's rows. After a restore, a new row no longer replaces the earlier ones. Instead, a retraction removes the newest matching row and the older rows of its branch. After [two](bug-flink-union-restores-outdated-row.md) [regressions](bug-flink-union-stores-every-appended-row.md), this applies only to a branch with a regular join, aggregate or Top-N.
 
 **Tests.** `RetractionIT.unionOfJoinsKeepsUpdatedRowsWithoutCheckpoints` and `resumedUnionOfJoinsKeepsUpdatedRowsWithoutCheckpoints` block one join subtask to force the order. Both failed without the fix. The two tests of replayed rows in `RecoveryIT` repeated an insert without a restore, and now repeat it after one.
 

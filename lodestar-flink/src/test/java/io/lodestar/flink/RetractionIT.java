@@ -8,10 +8,12 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
@@ -439,6 +441,19 @@ class RetractionIT {
   }
 
   @Test
+  void unionDeletesRowAfterLostRetractionWithoutCheckpoints() {
+    checkDeleteAfterLostRetraction(Map.of());
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-union-restores-outdated-row",
+      symptom = "the rows of deleted orders")
+  void unionDeletesRowAfterLostRetractionWithCheckpoints() {
+    checkDeleteAfterLostRetraction(CHECKPOINTS);
+  }
+
+  @Test
   void resumedUnionOfJoinsKeepsUpdatedRowsWithoutCheckpoints() {
     String query = createDelayedUnionOfJoins();
     createOrders(DELAYED_SKU).forEach(orders::upsertRow);
@@ -576,6 +591,40 @@ class RetractionIT {
           return cluster.scanRows(sink).equals(Set.of(stable));
         });
     checkFinalRows(job, Set.of(stable));
+  }
+
+  /** The source has one bucket and the job one subtask, so the last order follows the delete. */
+  private void checkDeleteAfterLostRetraction(Map<String, String> checkpointSettings) {
+    Table skus = cluster.createTable("skus" + testIndex, "sku INT", "sku");
+    IntStream.of(1, 2).forEach(sku -> skus.upsertRow(Row.of("sku", sku)));
+    orders =
+        cluster.client.createTable(
+            TableSpec.of("serial_orders" + testIndex, Schema.parse("id INT, sku INT", "id"))
+                .withBucketCount(1));
+    String branch =
+        "SELECT id, s.sku FROM orders o JOIN skus%d FOR SYSTEM_TIME AS OF o.now s ON s.sku = o.sku WHERE MOD(id, 2) = "
+            .formatted(testIndex);
+    var settings = new HashMap<>(checkpointSettings);
+    settings.putAll(UNMATERIALIZED_SETTINGS);
+    settings.put("parallelism.default", "1");
+    Row order = Row.of("id", 0).withValue("sku", 1);
+    orders.upsertRow(order);
+    JobID job = startJob(branch + "0 UNION ALL " + branch + "1", settings);
+    cluster.waitForRows(sink, Set.of(order));
+    skus.deleteRow(Row.of("sku", 1));
+    orders.upsertRow(order.withValue("sku", 2));
+    cluster.waitForRows(sink, Set.of(order.withValue("sku", 2)));
+
+    orders.deleteRow(Row.of("id", 0));
+    Row lastOrder = Row.of("id", 2).withValue("sku", 2);
+    orders.upsertRow(lastOrder);
+    Polling.waitUntil(
+        "the last order is joined",
+        Duration.ofMinutes(2),
+        () -> cluster.scanRows(sink).contains(lastOrder));
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink)).as("the rows of deleted orders").containsExactly(lastOrder);
   }
 
   private static String createDelayedUnionOfJoins() {

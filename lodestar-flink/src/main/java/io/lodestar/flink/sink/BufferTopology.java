@@ -136,6 +136,7 @@ final class BufferTopology {
                         branch.id(),
                         /* isUpsert= */ true,
                         /* isUnstable= */ false,
+                        /* reordersChanges= */ false,
                         ImmutableList.of()))
             .toList();
     return addKeyedBuffers(
@@ -184,7 +185,7 @@ final class BufferTopology {
         && (!isCheckpointed
             || rows.getExecutionEnvironment().getCheckpointingConsistencyMode()
                 == CheckpointingMode.AT_LEAST_ONCE)) {
-      unionRows = unionRows.withDuplicates(true);
+      unionRows = unionRows.withDuplicates();
     }
     var keySelector = new PrimaryKeySelector(binding);
     var writtenProjection = new FieldProjection(binding.rowType(), input.writtenFields());

@@ -47,7 +47,7 @@ final class FinalResultBuffer extends KeyedBuffer {
     super.open();
     if (unionRows != null) {
       unionState = getPartitionedState(unionRows.createDescriptor());
-      unionRows = unionRows.withDuplicates(isRestored() && unionRows.receivesDuplicates());
+      unionRows = unionRows.withRestoredState(isRestored());
     }
     precedesJob =
         getPartitionedState(

@@ -84,7 +84,7 @@ final class RetractionBuffer extends KeyedBuffer {
       var peerState = getOperatorStateBackend().getBroadcastState(UnionRows.createPeerDescriptor());
       unionRows = unionRows.withPeers(peerState.entries());
       peerState.putAll(unionRows.peerIdsById());
-      unionRows = restoreDuplicateHandling(unionRows);
+      unionRows = restoreDuplicateHandling(unionRows).withRestoredState(isRestored());
     }
     if (getsUnmatchedRetractions) {
       hasRow =
@@ -147,10 +147,7 @@ final class RetractionBuffer extends KeyedBuffer {
     super.onEventTime(timer);
   }
 
-  /**
-   * Only a restore causes a replay. A job with exactly-once checkpoints can resume the state of one
-   * with at-least-once.
-   */
+  /** A job with exactly-once checkpoints can resume the state of one with at-least-once. */
   private UnionRows restoreDuplicateHandling(UnionRows planned) throws Exception {
     var state =
         getOperatorStateBackend()
@@ -160,7 +157,7 @@ final class RetractionBuffer extends KeyedBuffer {
     if (planned.receivesDuplicates()) {
       state.put(true, true);
     }
-    return planned.withDuplicates(isRestored() && state.contains(true));
+    return state.contains(true) ? planned.withDuplicates() : planned;
   }
 
   private void scheduleTimeoutCheck() {

@@ -22,11 +22,20 @@ import org.apache.flink.streaming.api.transformations.PartitionTransformation;
  * @param isUpsert whether it has at most one row per key, which any change replaces
  * @param isUnstable whether a row's retraction can fail a filter that the row has passed, or the
  *     reverse, and so take another branch
+ * @param reordersChanges whether a key's new row can overtake the retraction of its predecessor,
+ *     because they pass different subtasks of a regular join, aggregate or Top-N
  * @param expressions for each field, its input and expression; empty if those are unknown, or do
  *     not determine the value
  */
-record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<String> expressions)
+record UnionBranch(
+    long id,
+    boolean isUpsert,
+    boolean isUnstable,
+    boolean reordersChanges,
+    ImmutableList<String> expressions)
     implements Serializable {
+  private static final Pattern REORDERING_OPERATOR =
+      Pattern.compile("^(\\[\\d+]:)?((Multi)?Join|\\w*Group(Table)?Aggregate|Rank)\\(");
   private static final Pattern SELECTING_CALL = Pattern.compile("\\b(COALESCE|LEAST)\\(");
   private static final Pattern SCAN_PROJECTION = Pattern.compile(", (project|metadata)=\\[[^]]*]");
 
@@ -35,11 +44,14 @@ record UnionBranch(long id, boolean isUpsert, boolean isUnstable, ImmutableList<
         hashOperators(lastNode),
         isUpsert,
         lastNode.getTransitivePredecessors().stream().anyMatch(UnionBranch::hasUnstableFilter),
+        !isUpsert
+            && lastNode.getTransitivePredecessors().stream()
+                .anyMatch(node -> REORDERING_OPERATOR.matcher(describeOperator(node)).find()),
         isUpsert ? ImmutableList.of() : findExpressions(lastNode));
   }
 
   UnionBranch withoutExpressions() {
-    return new UnionBranch(id, isUpsert, isUnstable, ImmutableList.of());
+    return new UnionBranch(id, isUpsert, isUnstable, reordersChanges, ImmutableList.of());
   }
 
   /** Returns whether both branches compute the same value of a field from one input row. */

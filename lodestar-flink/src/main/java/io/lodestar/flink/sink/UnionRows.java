@@ -36,16 +36,18 @@ import org.jspecify.annotations.Nullable;
  *     belongs to the most similar row, because a nondeterministic value can differ.
  * @param peerIdsById for a branch, those of the last job that had it. None of them is its edited
  *     form.
- * @param receivesDuplicates whether the state can contain changes that a replay repeats. A row's
- *     retraction then also removes the older rows of its branch. A new row does not, because it can
- *     overtake the retraction of its predecessor in a parallel join.
+ * @param receivesDuplicates whether the state can contain changes that a replay repeats. A new row
+ *     then replaces the older rows of its branch. If the branch {@link
+ *     UnionBranch#reordersChanges}, the row's retraction removes them instead, and only if they can
+ *     be outdated: after a restore, or if the branch can lose a retraction.
  */
 record UnionRows(
     FieldProjection writtenFields,
     boolean retractsUnseenRows,
     Map<Long, UnionBranch> branchesById,
     Map<Long, long[]> peerIdsById,
-    boolean receivesDuplicates)
+    boolean receivesDuplicates,
+    boolean isRestored)
     implements Serializable {
   UnionRows(FieldProjection writtenFields, boolean retractsUnseenRows, List<UnionBranch> branches) {
     this(
@@ -54,7 +56,8 @@ record UnionRows(
         branches.stream()
             .collect(Collectors.toMap(UnionBranch::id, branch -> branch, (first, second) -> first)),
         Map.of(),
-        false);
+        /* receivesDuplicates= */ false,
+        /* isRestored= */ false);
   }
 
   static MapStateDescriptor<Long, long[]> createPeerDescriptor() {
@@ -68,12 +71,22 @@ record UnionRows(
     long[] ids = Longs.toArray(branchesById.keySet());
     branchesById.keySet().forEach(id -> peers.put(id, ids));
     return new UnionRows(
-        writtenFields, retractsUnseenRows, branchesById, peers, receivesDuplicates);
+        writtenFields, retractsUnseenRows, branchesById, peers, receivesDuplicates, isRestored);
   }
 
-  UnionRows withDuplicates(boolean hasDuplicates) {
+  UnionRows withDuplicates() {
     return new UnionRows(
-        writtenFields, retractsUnseenRows, branchesById, peerIdsById, hasDuplicates);
+        writtenFields, retractsUnseenRows, branchesById, peerIdsById, true, isRestored);
+  }
+
+  UnionRows withRestoredState(boolean hasRestoredState) {
+    return new UnionRows(
+        writtenFields,
+        retractsUnseenRows,
+        branchesById,
+        peerIdsById,
+        receivesDuplicates,
+        hasRestoredState);
   }
 
   @SuppressWarnings("unchecked")
@@ -97,6 +110,11 @@ record UnionRows(
     boolean isUpsert = branch != null && branch.isUpsert();
     boolean isRetraction = RowDataUtil.isRetractMsg(change);
     if (isRetraction || isUpsert) {
+      boolean removesOlderRows =
+          receivesDuplicates
+              && branch != null
+              && branch.reordersChanges()
+              && (isRestored || branch.isUnstable());
       ToIntFunction<Tuple2<Long, RowData>> countDifferences =
           row -> writtenFields.countDifferences(writtenFields.expandRow(row.f1), change);
       IntStream.range(0, rows.size())
@@ -112,10 +130,13 @@ record UnionRows(
           .min(
               Comparator.comparing((Integer index) -> rows.get(index).f0 != branchId)
                   .thenComparingInt(index -> countDifferences.applyAsInt(rows.get(index)))
-                  .thenComparingInt(index -> receivesDuplicates ? -index : index))
-          .ifPresent(index -> removeRow(rows, index));
+                  .thenComparingInt(index -> removesOlderRows ? -index : index))
+          .ifPresent(index -> removeRow(rows, index, removesOlderRows));
     }
     if (!isRetraction) {
+      if (receivesDuplicates && (branch == null || !branch.reordersChanges())) {
+        rows.removeIf(row -> row.f0 == branchId);
+      }
       rows.add(Tuple2.of(branchId, writtenFields.projectRow(change)));
     }
     if (rows.isEmpty()) {
@@ -126,9 +147,10 @@ record UnionRows(
     return writtenFields.expandRow(rows.get(rows.size() - 1).f1);
   }
 
-  private void removeRow(List<Tuple2<Long, RowData>> rows, int index) {
+  private static void removeRow(
+      List<Tuple2<Long, RowData>> rows, int index, boolean removesOlderRows) {
     long branchId = rows.remove(index).f0;
-    if (receivesDuplicates) {
+    if (removesOlderRows) {
       rows.subList(0, index).removeIf(row -> row.f0 == branchId);
     }
   }

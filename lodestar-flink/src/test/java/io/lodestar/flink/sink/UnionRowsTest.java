@@ -83,7 +83,7 @@ class UnionRowsTest {
 
   @Test
   void replayedChangesLeaveOneRowPerBranch() throws IOException {
-    UnionRows job = originalJob.withDuplicates(true);
+    UnionRows job = originalJob.withDuplicates();
     applyChange(job, OTHER_ID, INSERT, 40);
     for (int attempt = 0; attempt < 2; attempt++) {
       applyChange(job, ORIGINAL_ID, INSERT, 5);
@@ -133,19 +133,86 @@ class UnionRowsTest {
         .isEqualTo(GenericRowData.ofKind(UPDATE_AFTER, 7));
   }
 
+  /** The savepoint of an earlier release has no entry for the row with 5. */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-resumed-union-of-joins-loses-rows",
+      symptom = "the row of the update.*but was: -U\\(5\\)")
+  void reorderedUpdateKeepsRowAfterUpgrade() throws IOException {
+    UnionRows job =
+        createSnapshotJob(/* isUnstable= */ false, /* reordersChanges= */ true)
+            .withRestoredState(true);
+    applyChange(job, ORIGINAL_ID, UPDATE_AFTER, 6);
+
+    assertThat(applyChange(job, ORIGINAL_ID, UPDATE_BEFORE, 5))
+        .as("the row of the update")
+        .isEqualTo(GenericRowData.ofKind(UPDATE_AFTER, 6));
+  }
+
+  /** The retraction of 5 is lost, and 7 overtakes the retraction of 6. */
+  @Test
+  void unstableJoinKeepsReorderedUpdateAndRemovesOutdatedRow() throws IOException {
+    UnionRows job =
+        createSnapshotJob(/* isUnstable= */ true, /* reordersChanges= */ true).withDuplicates();
+    applyChange(job, ORIGINAL_ID, INSERT, 5);
+    applyChange(job, ORIGINAL_ID, UPDATE_AFTER, 6);
+    applyChange(job, ORIGINAL_ID, UPDATE_AFTER, 7);
+
+    assertThat(applyChange(job, ORIGINAL_ID, UPDATE_BEFORE, 6))
+        .isEqualTo(GenericRowData.ofKind(UPDATE_AFTER, 7));
+    assertThat(applyChange(job, ORIGINAL_ID, DELETE, 7).getRowKind()).isEqualTo(DELETE);
+  }
+
+  @Test
+  void appendedRowReplacesOlderRowsWithoutCheckpoints() throws IOException {
+    checkAppendedRowsAreReplaced(
+        createSnapshotJob(/* isUnstable= */ false, /* reordersChanges= */ false).withDuplicates());
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-union-stores-every-appended-row",
+      symptom = "the stored row count.*but was: 10")
+  void appendedRowReplacesOlderRowsWithExactlyOnceCheckpoints() throws IOException {
+    checkAppendedRowsAreReplaced(
+        createSnapshotJob(/* isUnstable= */ false, /* reordersChanges= */ false));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-union-stores-every-appended-row",
+      symptom = "the stored row count.*but was: 10")
+  void appendedRowOfJoinReplacesOlderRows() throws IOException {
+    checkAppendedRowsAreReplaced(
+        createSnapshotJob(/* isUnstable= */ false, /* reordersChanges= */ true).withDuplicates());
+  }
+
   private RowData applyChange(UnionRows job, long branchId, RowKind kind, int value)
       throws IOException {
     return job.applyChange(state, new StreamRecord<>(GenericRowData.ofKind(kind, value), branchId));
   }
 
-  /** Unlike the other jobs, this one has started with a snapshot. */
-  private UnionRows createRestoredSnapshotJob() {
+  /** Unlike the edited jobs, this one has started with a snapshot. */
+  private UnionRows createSnapshotJob(boolean isUnstable, boolean reordersChanges) {
     return new UnionRows(
         originalJob.writtenFields(),
         /* retractsUnseenRows= */ false,
-        originalJob.branchesById(),
-        originalJob.peerIdsById(),
-        /* receivesDuplicates= */ true);
+        List.of(
+            new UnionBranch(ORIGINAL_ID, false, isUnstable, reordersChanges, ImmutableList.of())));
+  }
+
+  private UnionRows createRestoredSnapshotJob() {
+    return createSnapshotJob(/* isUnstable= */ false, /* reordersChanges= */ true)
+        .withDuplicates()
+        .withRestoredState(true);
+  }
+
+  private void checkAppendedRowsAreReplaced(UnionRows job) throws IOException {
+    for (int value = 0; value < 10; value++) {
+      applyChange(job, ORIGINAL_ID, INSERT, value);
+    }
+
+    assertThat(state.value().size()).as("the stored row count").isEqualTo(1);
   }
 
   private static UnionRows createUnionRows(long firstBranchId, long secondBranchId) {
@@ -153,7 +220,7 @@ class UnionRowsTest {
         new FieldProjection(RowType.of(new IntType()), new int[] {0}),
         true,
         Stream.of(firstBranchId, secondBranchId)
-            .map(id -> new UnionBranch(id, false, false, ImmutableList.of()))
+            .map(id -> new UnionBranch(id, false, false, false, ImmutableList.of()))
             .toList());
   }
 
