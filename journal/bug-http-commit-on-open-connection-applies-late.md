@@ -5,6 +5,7 @@ Status: open. A developer (a model) found it while fixing [the case of a closed 
 **Symptom.** A commit or deletion of a named reader overwrites a later one in these cases:
 
 - The client gives up without closing the connection, or its close does not reach the node, as behind a proxy or a partition.
+- An independent tester (a model) of that fix added two cases: the client sends only TLS's `close_notify`, or its close waits behind thousands of pipelined requests.
 - The network delays the request, or the node delays it by less than about 1 s.
 
 **Cause.** An HTTP edit carries no base version, so the node cannot tell it from an edit that was sent after the later one.

@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,38 @@ class RepairDelayScenarioTest {
 
     assertThat(countReplicas()).isZero();
     scenario.verify();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rolling-restart-postpones-repair", symptom = "the failed node's replicas")
+  void rollingRestartOfControllerDoesNotRestartDelay() {
+    scenario.runMillis(35_000);
+    for (SimulatedNode node : scenario.cluster.getNodes().subList(0, 3)) {
+      node.kill();
+      node.start();
+      scenario.runMillis(5000);
+    }
+    scenario.runMillis(25_000);
+
+    assertThat(countReplicas()).as("the failed node's replicas").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "election-starts-repair-early", symptom = "the failed node's replicas")
+  void briefReturnRestartsDelayDespiteElection() {
+    scenario.runMillis(40_000);
+    failed.start();
+    scenario.cluster.pollUntil(
+        "the node is up", () -> scenario.fetchStatus().nodes().get(failed.getId() - 1).live());
+    failed.kill();
+    scenario.runMillis(4000);
+    SimulatedNode leader = getControllerLeader();
+    leader.getProcess().pause();
+    scenario.runMillis(4000);
+    leader.getProcess().resume();
+    scenario.runMillis(40_000);
+
+    assertThat(countReplicas()).as("the failed node's replicas").isPositive();
   }
 
   @Test
