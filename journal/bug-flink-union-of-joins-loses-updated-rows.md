@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** Only a restore causes a replay, so a job that has restored nothing keeps an exact multiset of each key's rows. After a restore, a new row no longer replaces the earlier ones. Instead, a retraction removes the newest matching row and the older rows of its branch. After [two](bug-flink-union-restores-outdated-row.md) [regressions](bug-flink-union-stores-every-appended-row.md), this applies only to a branch with a regular join, aggregate or Top-N.
 
-**Tests.** `RetractionIT.unionOfJoinsKeepsUpdatedRowsWithoutCheckpoints` and `resumedUnionOfJoinsKeepsUpdatedRowsWithoutCheckpoints` block one join subtask to force the order. Both failed without the fix. The two tests of replayed rows in `RecoveryIT` repeated an insert without a restore, and now repeat it after one.
+**Tests.** `RetractionIT.unionOfJoinsKeepsUpdatedRowsWithoutCheckpoints` and `resumedUnionOfJoinsKeepsUpdatedRowsWithoutCheckpoints` block one join subtask to force the order. Both failed without the fix. The two tests of replayed rows in `RecoveryIT` repeat an insert without a restore, and two new ones repeat it after one.
 
 **Cost.** After such a restore, a duplicate stays in the state until its key's next retraction. Rows that are already missing return with their next update, or in a run without state.
 

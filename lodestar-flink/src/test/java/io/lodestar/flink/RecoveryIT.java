@@ -23,7 +23,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
+import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -326,11 +330,55 @@ class RecoveryIT {
     checkUnionDeletesReplayedRow(new HashMap<>());
   }
 
+  @Test
+  void resumedUnionDeletesReplayedRowWithAtLeastOnceCheckpoints() {
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("execution.checkpointing.mode", "AT_LEAST_ONCE");
+    checkResumedUnionDeletesReplayedRow(settings);
+  }
+
+  @Test
+  void resumedUnionDeletesReplayedRowWithoutPeriodicCheckpoints() {
+    checkResumedUnionDeletesReplayedRow(new HashMap<>());
+  }
+
+  /** The stream repeats an insert, as the replay after a checkpoint without alignment does. */
+  private void checkUnionDeletesReplayedRow(Map<String, String> settings) {
+    settings.put("table.exec.sink.upsert-materialize", "NONE");
+    settings.put("parallelism.default", "1");
+    var environment =
+        (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
+    var changes =
+        Stream.of(RowKind.INSERT, RowKind.INSERT, RowKind.DELETE)
+            .map(kind -> org.apache.flink.types.Row.ofKind(kind, 1, 1L));
+    environment.createTemporaryView(
+        "replayed",
+        environment.fromChangelogStream(
+            environment
+                .execEnv()
+                .fromData(
+                    Stream.concat(changes, Stream.of(org.apache.flink.types.Row.of(2, 2L)))
+                        .toList(),
+                    Types.ROW(Types.INT, Types.LONG))));
+    JobID job =
+        FlinkCluster.submitJob(
+            environment,
+            "INSERT INTO stock_copy SELECT * FROM replayed UNION ALL SELECT * FROM stock");
+    Polling.waitUntil(
+        "the job has written the last row",
+        TIMEOUT,
+        () -> cluster.scanRows("stock_copy").contains(createRow(2, 2)));
+
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows("stock_copy")).containsExactly(createRow(2, 2));
+  }
+
   /**
    * Ids 10 and 11 give the same row. The resumed job thus repeats an insert, as the replay after a
    * checkpoint without alignment does.
    */
-  private void checkUnionDeletesReplayedRow(Map<String, String> settings) {
+  private void checkResumedUnionDeletesReplayedRow(Map<String, String> settings) {
     settings.put("table.exec.sink.upsert-materialize", "NONE");
     settings.put("parallelism.default", "1");
     Table replayed =
