@@ -186,9 +186,12 @@ final class RestoreRunner {
 
   private CompletableFuture<Void> createTable(TableInfo source) {
     PendingRestore restore = getRestore();
-    if (context.getController().hasNameChanged(restore.name(), restore.baseVersion())) {
+    TableMetadata holder = context.getController().getMetadata().findTable(restore.name());
+    // A forced recovery renews the base version, which then hides an earlier creation.
+    if (context.getController().hasNameChanged(restore.name(), restore.baseVersion())
+        || (holder != null && !holder.info().uuid().equals(uuid))) {
       return abortRestore(
-          context.getController().getMetadata().findTable(restore.name()) != null
+          holder != null
               ? new RpcException(
                   RpcError.ALREADY_EXISTS, "table '" + restore.name() + "' already exists")
               : new RpcException(

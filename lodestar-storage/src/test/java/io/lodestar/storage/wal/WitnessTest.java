@@ -229,6 +229,35 @@ class WitnessTest {
   }
 
   @Test
+  void originalWithItsWitnessHasLostDataAfterClientWriteOfUpgradedCopy() throws IOException {
+    runEarlierRelease("/shm/data");
+    MemoryDisk original = fixture.disk.copy();
+    openAtPath("/shm/copy");
+    markCurrent(fixture);
+    syncClientWrite();
+
+    fixture.disk = original;
+    openAtOriginalPath();
+
+    assertThat(fixture.wal.hasLostData()).isTrue();
+  }
+
+  @Test
+  void backupThatTheEarlierReleaseOnlyReadHasLostData() throws IOException {
+    deleteWalId();
+    MemoryDisk backup = fixture.disk.copy();
+    openAtOriginalPath();
+    markCurrent(fixture);
+    syncClientWrite();
+    fixture.disk = backup;
+    runEarlierRelease("/shm/moved");
+
+    openAtPath("/shm/moved");
+
+    assertThat(fixture.wal.hasLostData()).isTrue();
+  }
+
+  @Test
   @ExpectedFailure(
       bug = "second-upgrade-after-rollback-counts-as-lost",
       symptom = "the loss at the second upgrade")
@@ -399,6 +428,13 @@ class WitnessTest {
     openAtOriginalPath();
 
     assertThat(fixture.wal.hasLostData()).isFalse();
+  }
+
+  /** Leaves the WAL and the witness as release 0.2.0 does. */
+  private void runEarlierRelease(String path) throws IOException {
+    fixture.open(new Witness(fixture.witnessDisk, Path.of(path)));
+    markCurrent(fixture);
+    deleteWalId();
   }
 
   private void syncClientWrite() {

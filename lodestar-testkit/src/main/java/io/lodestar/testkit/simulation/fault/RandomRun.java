@@ -202,7 +202,10 @@ public final class RandomRun {
       load.stop();
       clocks.ifPresent(ClockFaults::stopAndVerify);
       workload.verify();
-      nameReuse.ifPresent(NameReuse::verify);
+      if (nameReuse.isPresent()) {
+        faults.cancelDrainsIfNodesAreTooFew();
+        nameReuse.get().verify();
+      }
       if (restores.isPresent()) {
         faults.cancelDrainsIfNodesAreTooFew();
         restores.get().verify();

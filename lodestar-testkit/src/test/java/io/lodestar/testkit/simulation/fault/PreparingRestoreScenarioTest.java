@@ -217,6 +217,25 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
   }
 
   @Test
+  void restoreThatLostItsNameBeforeForcedRecoveryEnds() {
+    SimulatedNode survivor = findControllerFollower();
+    Admin caller = startAdmin(survivor);
+    startStalledRestore(caller, 1);
+    TableInfo holder =
+        await(
+            caller.createTableAsync(
+                TableSpec.of("copy", Schema.parse("id INT", "id")).withBucketCount(1)));
+    simulation.runFor(Duration.ofSeconds(1));
+    loseOtherControllers(survivor);
+    repairStore();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(await(startAdmin(survivor).listIncompleteRestoresAsync())).isEmpty();
+    assertThat(survivor.findMetadata().orElseThrow().findTable("copy").info().uuid())
+        .isEqualTo(holder.uuid());
+  }
+
+  @Test
   void forcedRecoveryDiscardsUncommittedPurge() {
     await(admin.dropTableAsync("source"));
     simulation.runFor(Duration.ofSeconds(5));
