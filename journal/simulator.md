@@ -239,3 +239,4 @@ With both fixed, 3 of 50,000 further seeds failed on `0317dd5`. **They are open,
 The seeds 72000932 and 72002935 failed on commit `9b473260`, because the last restore did not return. In both, a drain was accepted while three other nodes remained, and one of those was then declared lost.
 The restore waited for a third active node, as it should, although its message does not mention the drain. The run now cancels the drains in that case, as an operator would, and the restore must still complete. Both seeds pass with that change alone.
 A reviewer (a model) agreed that the test was wrong, and noted that a wrongly accepted drain can no longer show as this timeout; `RebalancingIT` checks that refusal.
+Seed 80002146 failed in the same way on `707d6a1c`, for a restore under a reused name. The run now cancels the drains before that wait too, and the seed passes with that change.

@@ -37,6 +37,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeLifecycleIT {
   @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
@@ -212,12 +214,14 @@ class NodeLifecycleIT {
     }
   }
 
-  @Test
-  void emptySeedsFindTheirClusterIfSeedsSpellsTheirHostDifferently() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void emptySeedsFindTheirClusterIfSeedsSpellsTheirHostDifferently(int seedCount)
+      throws IOException {
     try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(4))) {
       UUID clusterId = cluster.getStatus().clusterId();
       String seeds =
-          IntStream.rangeClosed(1, 3)
+          IntStream.rangeClosed(1, seedCount)
               .mapToObj(
                   nodeId -> "localhost:" + cluster.processes.getNode(nodeId).getAddress().port())
               .collect(Collectors.joining(","));
@@ -227,14 +231,16 @@ class NodeLifecycleIT {
           "all members are registered",
           Duration.ofMinutes(1),
           () ->
-              Arrays.stream(members.toFile().list()).filter(name -> name.startsWith("127")).count()
+              Arrays.stream(members.toFile().list())
+                      .filter(name -> name.startsWith("127") && !name.endsWith(".tmp"))
+                      .count()
                   == 4);
-      IntStream.rangeClosed(1, 3).forEach(cluster.processes::killNode);
-      IntStream.rangeClosed(1, 3).forEach(cluster.processes::wipeDisk);
+      IntStream.rangeClosed(1, seedCount).forEach(cluster.processes::killNode);
+      IntStream.rangeClosed(1, seedCount).forEach(cluster.processes::wipeDisk);
       LocalNode firstSeed = cluster.processes.getNode(1);
       Files.writeString(firstSeed.getLogFile(), "");
 
-      IntStream.rangeClosed(1, 3).forEach(cluster.processes::startNode);
+      IntStream.rangeClosed(1, seedCount).forEach(cluster.processes::startNode);
 
       String start = "Started node 1 of cluster ";
       Polling.waitUntil(

@@ -68,6 +68,7 @@ final class Joiner {
   private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
   private final long startNanos;
   private int attemptCount;
+  private boolean isSoleSeed;
   private boolean hasRequestedJoin;
   private boolean hasRecordedCreation;
   private boolean hasFoundFormerCluster;
@@ -92,6 +93,7 @@ final class Joiner {
     client = new RpcClient(network, loop);
     candidate = describeCandidate(config);
     seeds = config.get(Settings.SEEDS);
+    isSoleSeed = seeds.equals(List.of(candidate.address()));
     result.whenComplete((_, _) -> client.close());
   }
 
@@ -125,7 +127,7 @@ final class Joiner {
   }
 
   private void startAttempt() {
-    (seeds.equals(List.of(candidate.address())) ? queryFormerPeers() : querySeeds())
+    (isSoleSeed ? queryFormerPeers() : querySeeds())
         .whenComplete(
             (metadata, failure) -> {
               if (failure == null) {
@@ -254,7 +256,7 @@ final class Joiner {
     return completedFuture(created);
   }
 
-  /** One removed seed's address proves nothing, since running nodes keep their old setting. */
+  /** One address in common proves nothing: a new cluster may reuse that of a former node. */
   private boolean usesSeeds(Description peer, List<Description> founders) {
     byte[] delta = peer.delta();
     if (peer.seeds().containsAll(seeds)) {
@@ -263,7 +265,7 @@ final class Joiner {
     return delta != null
         && listAddresses(founders).stream()
             .map(decodeMetadata(delta)::findMember)
-            .anyMatch(Objects::nonNull);
+            .allMatch(Objects::nonNull);
   }
 
   /** The setting 'seeds' may spell these addresses differently. */
@@ -328,6 +330,11 @@ final class Joiner {
     }
     if (seeds.size() > 1) {
       return queryNonSeedMembers(descriptions);
+    }
+    if (!isSoleSeed) {
+      // The setting 'seeds' spells this node's address differently.
+      isSoleSeed = true;
+      return queryFormerPeers();
     }
     ClusterMetadata created = createCluster(descriptions);
     CompletableFuture<?> recorded = registry.recordCreation(created.clusterId());

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +108,22 @@ class EmptySeedsTest {
   void seedsFormNewClusterIfRunningClusterStillNamesOnlyOneOfThem() {
     removeSeeds();
     cluster.setSeeds(listAddresses(List.of(peers.get(0), peers.get(1), seeds.get(1))));
+    peers.forEach(SimulatedNode::kill);
+    peers.forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.setSeeds(listAddresses(seeds));
+
+    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+  }
+
+  @Test
+  void seedsFormNewClusterIfOnlyOneHasTheAddressOfAStoppedMember() {
+    Stream.of(seeds.get(0), seeds.get(2))
+        .forEach(
+            seed ->
+                admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(seed.getId(), false)));
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.setSeeds(listAddresses(peers));
     peers.forEach(SimulatedNode::kill);
     peers.forEach(SimulatedNode::start);
     simulation.runFor(Duration.ofSeconds(10));
