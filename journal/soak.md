@@ -117,3 +117,8 @@ the two pools that read from disk have 64 threads. The threads' names were not s
 `workloads/soak-local.yaml` ran beside other work that took the load average to 160 in the first 15 minutes. It found no violation and no node exited, but it did not pass.
 Requests stalled for up to 112 s after the first six faults, up to 0.18% of a minute's requests failed, and 95 results were not checked. After the later faults, the stalls were 0.7 to 5 s.
 The final comparison then failed with an error: it reads the changes around each write with an unknown outcome, and the workload's retention had removed them. After a restart, `audit` found no difference in either table. The run was not repeated.
+
+## A run of `31cfc9f1`
+
+`workloads/soak-local.yaml` ran for 30 minutes at 100,000 writes/s with 11 faults, beside other work that kept the load average between 30 and 70. It had no violation, failed request or unchecked result, and 600 replicas compared equal.
+The longest stall was 6.2 s, the history lag at most 72 s, and the write p99 1.04 s. The command exited with 3 because the generator was saturated, so the latencies are no measurement. Descriptors were not sampled.

@@ -186,12 +186,16 @@ final class RestoreRunner {
 
   private CompletableFuture<Void> createTable(TableInfo source) {
     PendingRestore restore = getRestore();
-    TableMetadata holder = context.getController().getMetadata().findTable(restore.name());
+    boolean isNameTaken =
+        context.getController().getMetadata().listLiveTables().stream()
+            .anyMatch(
+                table ->
+                    table.name().equalsIgnoreCase(restore.name()) && !table.uuid().equals(uuid));
     // A forced recovery renews the base version, which then hides an earlier creation.
     if (context.getController().hasNameChanged(restore.name(), restore.baseVersion())
-        || (holder != null && !holder.info().uuid().equals(uuid))) {
+        || isNameTaken) {
       return abortRestore(
-          holder != null
+          isNameTaken
               ? new RpcException(
                   RpcError.ALREADY_EXISTS, "table '" + restore.name() + "' already exists")
               : new RpcException(

@@ -18,6 +18,7 @@ import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO.Operation;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -216,23 +217,44 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
                         || name.contains(source.getInfo().uuid().toString())));
   }
 
-  @Test
-  void restoreThatLostItsNameBeforeForcedRecoveryEnds() {
+  @ParameterizedTest
+  @ValueSource(strings = {"copy", "COPY"})
+  void restoreThatLostItsNameBeforeForcedRecoveryEnds(String holderName) {
     SimulatedNode survivor = findControllerFollower();
     Admin caller = startAdmin(survivor);
     startStalledRestore(caller, 1);
     TableInfo holder =
         await(
             caller.createTableAsync(
-                TableSpec.of("copy", Schema.parse("id INT", "id")).withBucketCount(1)));
+                TableSpec.of(holderName, Schema.parse("id INT", "id")).withBucketCount(1)));
     simulation.runFor(Duration.ofSeconds(1));
     loseOtherControllers(survivor);
     repairStore();
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(await(startAdmin(survivor).listIncompleteRestoresAsync())).isEmpty();
-    assertThat(survivor.findMetadata().orElseThrow().findTable("copy").info().uuid())
+    assertThat(survivor.findMetadata().orElseThrow().findTable(holderName).info().uuid())
         .isEqualTo(holder.uuid());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "recovery-hides-changed-name-from-restore", symptom = "the restored table")
+  void restoreWhoseNameWasUsedBeforeForcedRecoveryIsRefused() {
+    SimulatedNode survivor = findControllerFollower();
+    Admin caller = startAdmin(survivor);
+    startStalledRestore(caller, 1);
+    await(
+        caller.createTableAsync(
+            TableSpec.of("copy", Schema.parse("id INT", "id")).withBucketCount(1)));
+    await(caller.dropTableAsync("copy"));
+    simulation.runFor(Duration.ofSeconds(1));
+    loseOtherControllers(survivor);
+    repairStore();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(survivor.findMetadata().orElseThrow().findTable("copy"))
+        .as("the restored table")
+        .isNull();
   }
 
   @Test
