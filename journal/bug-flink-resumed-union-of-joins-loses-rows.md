@@ -28,3 +28,5 @@ Status: open.
 **Not tried.** Recording each row's join subtask would separate the readings until the job is rescaled. A stop with a savepoint could mark its state as free of duplicates, unless an operator is asynchronous.
 
 **Test.** `UnionRowsTest.twoReorderedUpdatesKeepNewestRowAfterReplay` and `reorderedUpdateKeepsRowAfterUpgrade` are the expected failures.
+
+Under load and after a restore without exactly-once checkpoints, an independent tester (a model) also saw branches with an aggregate, Top-N or deduplication lose rows: 21 to 245 of 1,500 keys. In one run without checkpoints, a Top-N kept three deleted rows, which was not diagnosed.

@@ -1,6 +1,6 @@
 # After a lost retraction, a delete restores an outdated row of a Flink union
 
-Status: open with exactly-once checkpoints or `ON CONFLICT DO DEDUPLICATE`, and otherwise fixed.
+Status: open with exactly-once checkpoints, `ON CONFLICT DO DEDUPLICATE`, a state TTL or a temporal join, and otherwise fixed.
 
 **Found** by an independent tester (a model) of the Flink fixes. A union or statement set had a lookup join or a filter on the time. A row was updated after its match was deleted or after it had expired, and was then deleted. The sink returned to the value from before the update.
 
@@ -11,5 +11,8 @@ Status: open with exactly-once checkpoints or `ON CONFLICT DO DEDUPLICATE`, and 
 **Cost.** A branch of the second kind, or one with a temporal join, [can lose a reordered row](bug-flink-resumed-union-of-joins-loses-rows.md).
 
 **Open part.** It precedes the regression, and no fix was run. With exactly-once checkpoints, a branch can have several valid rows of a key, which the sink cannot tell from an outdated one. With `ON CONFLICT`, the materializer holds the rows.
+
+**Open regression.** Another independent tester (a model) showed the same without checkpoints for a join, aggregate or Top-N with `table.exec.state.ttl`, and for a temporal join before a regular one. Build 4e0750cc deletes those rows. `UnionBranch.isUnstable` knows neither cause; adding them was not tried.
+The fix for reordered updates stays, since without it a union of joins lost rows under an ordinary load. `UnionRowsTest.deleteRemovesRowWhoseRetractionHasExpired` is this expected failure.
 
 **Tests.** `RetractionIT.unionDeletesRowAfterLostRetractionWithoutCheckpoints` failed without the fix. `UnionRowsTest.unstableJoinKeepsReorderedUpdateAndRemovesOutdatedRow` covers the second kind of branch. `RetractionIT.unionDeletesRowAfterLostRetractionWithCheckpoints` is the expected failure.

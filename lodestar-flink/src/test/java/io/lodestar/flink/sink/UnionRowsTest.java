@@ -163,6 +163,22 @@ class UnionRowsTest {
     assertThat(applyChange(job, ORIGINAL_ID, DELETE, 7).getRowKind()).isEqualTo(DELETE);
   }
 
+  /** A state TTL or a temporal join has dropped the retraction of 5. */
+  @Test
+  @ExpectedFailure(
+      bug = "flink-union-restores-outdated-row",
+      symptom = "the change of the deleted row.*but was: INSERT")
+  void deleteRemovesRowWhoseRetractionHasExpired() throws IOException {
+    UnionRows job =
+        createSnapshotJob(/* isUnstable= */ false, /* reordersChanges= */ true).withDuplicates();
+    applyChange(job, ORIGINAL_ID, INSERT, 5);
+    applyChange(job, ORIGINAL_ID, INSERT, 6);
+
+    assertThat(applyChange(job, ORIGINAL_ID, DELETE, 6).getRowKind())
+        .as("the change of the deleted row")
+        .isEqualTo(DELETE);
+  }
+
   @Test
   void appendedRowReplacesOlderRowsWithoutCheckpoints() throws IOException {
     checkAppendedRowsAreReplaced(
