@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeLifecycleIT {
   @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
@@ -215,9 +215,9 @@ class NodeLifecycleIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void emptySeedsFindTheirClusterIfSeedsSpellsTheirHostDifferently(int seedCount)
-      throws IOException {
+  @CsvSource({"1, false", "1, true", "3, false"})
+  void emptySeedsFindTheirClusterIfSeedsSpellsTheirHostDifferently(
+      int seedCount, boolean keepsIdentity) throws IOException {
     try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(4))) {
       UUID clusterId = cluster.getStatus().clusterId();
       String seeds =
@@ -236,8 +236,13 @@ class NodeLifecycleIT {
                       .count()
                   == 4);
       IntStream.rangeClosed(1, seedCount).forEach(cluster.processes::killNode);
-      IntStream.rangeClosed(1, seedCount).forEach(cluster.processes::wipeDisk);
       LocalNode firstSeed = cluster.processes.getNode(1);
+      if (keepsIdentity) {
+        Files.delete(firstSeed.getDataDirectory().resolve("metadata"));
+        Files.deleteIfExists(firstSeed.getDataDirectory().resolve("metadata-version"));
+      } else {
+        IntStream.rangeClosed(1, seedCount).forEach(cluster.processes::wipeDisk);
+      }
       Files.writeString(firstSeed.getLogFile(), "");
 
       IntStream.rangeClosed(1, seedCount).forEach(cluster.processes::startNode);

@@ -264,8 +264,10 @@ final class Joiner {
     }
     return delta != null
         && listAddresses(founders).stream()
-            .map(decodeMetadata(delta)::findMember)
-            .allMatch(Objects::nonNull);
+                .map(decodeMetadata(delta)::findMember)
+                .filter(Objects::nonNull)
+                .count()
+            > founders.size() / 2;
   }
 
   /** The setting 'seeds' may spell these addresses differently. */
@@ -323,6 +325,13 @@ final class Joiner {
         throw new RpcException(RpcError.UNAVAILABLE, call.exceptionNow().toString());
       }
     }
+    if (!isSoleSeed
+        && seeds.size() == 1
+        && listAddresses(descriptions).equals(List.of(candidate.address()))) {
+      // The setting 'seeds' spells this node's address differently.
+      isSoleSeed = true;
+      return queryFormerPeers();
+    }
     if (!clusterIds.isEmpty()
         || !descriptions.getFirst().node().address().equals(candidate.address())) {
       throw new RpcException(
@@ -330,11 +339,6 @@ final class Joiner {
     }
     if (seeds.size() > 1) {
       return queryNonSeedMembers(descriptions);
-    }
-    if (!isSoleSeed) {
-      // The setting 'seeds' spells this node's address differently.
-      isSoleSeed = true;
-      return queryFormerPeers();
     }
     ClusterMetadata created = createCluster(descriptions);
     CompletableFuture<?> recorded = registry.recordCreation(created.clusterId());

@@ -17,6 +17,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,6 +134,32 @@ class EmptySeedsTest {
   }
 
   @Test
+  void seedsRejoinIfOnlyOneIsNoMember() {
+    admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(seeds.getLast().getId(), false));
+    restartPeersAsSeeds();
+    cluster.setSeeds(listAddresses(seeds));
+
+    assertThat(startSeeds()).containsExactly(clusterId, clusterId);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "single-node-joins-former-cluster", symptom = "the single node's cluster")
+  void singleNodeAtReleasedAddressFormsItsOwnCluster() {
+    removeSeeds();
+    restartPeersAsSeeds();
+    SimulatedNode node = seeds.getFirst();
+    cluster.setSeeds(listAddresses(List.of(node)));
+
+    node.start();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(node.findMetadata().map(ClusterMetadata::clusterId))
+        .as("the single node's cluster")
+        .isPresent()
+        .isNotEqualTo(Optional.of(clusterId));
+  }
+
+  @Test
   void standaloneNodeAtAddressOfRemovedFirstSeedFormsItsOwnCluster() {
     SimulatedNode node = seeds.getFirst();
     admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), false));
@@ -184,6 +211,14 @@ class EmptySeedsTest {
         .flatMap(seed -> seed.findMetadata().stream())
         .map(ClusterMetadata::clusterId)
         .toList();
+  }
+
+  private void restartPeersAsSeeds() {
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.setSeeds(listAddresses(peers));
+    peers.forEach(SimulatedNode::kill);
+    peers.forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(10));
   }
 
   private void removeSeeds() {
