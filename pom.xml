@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.lodestar</groupId>
   <artifactId>lodestar</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A primary-key table that is a change stream, a lookup store and a history.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lodestar</groupId>
     <artifactId>lodestar</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lodestar-server</artifactId>
   <description>Shards, buckets, streams, tiering, the controller and HTTP.</description>

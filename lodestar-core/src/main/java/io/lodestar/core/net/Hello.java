@@ -22,7 +22,7 @@ record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token)
   /** The ASCII bytes {@code LODE}. */
   private static final int MAGIC = 0x45444f4c;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** The length of the magic and the version. */
   private static final int PREFIX_BYTES = 5;
