@@ -14,7 +14,7 @@ import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.rpc.RpcError;
@@ -191,35 +191,36 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
     return dropped ? Refusal.UNKNOWN_BUCKET : nodeId != leaderId ? Refusal.NOT_LEADER : null;
   }
 
-  private void serveRun(int nodeId, WriteRun run, ByteWriter response) {
+  private void serveBatch(int nodeId, WriteRequestBatch batch, ByteWriter response) {
     Refusal refusal = checkLeadership(nodeId);
     refusal = refusal != null ? refusal : writeRefusals.get();
-    Session session = sessions.getOrDefault(run.sessionId(), new Session());
-    long nextSequence = Math.max(session.nextSequence, run.confirmedSequence());
+    Session session = sessions.getOrDefault(batch.sessionId(), new Session());
+    long nextSequence = Math.max(session.nextSequence, batch.confirmedSequence());
     if (refusal == null
-        && !sessions.containsKey(run.sessionId())
-        && run.sessionStamp() <= stampFloor) {
+        && !sessions.containsKey(batch.sessionId())
+        && batch.sessionStamp() <= stampFloor) {
       Responses.writeWriteRefusal(
           response,
-          run,
+          batch,
           Refusal.SESSION_EXPIRED,
           Math.max(stampFloor + 1, getCurrentTimeMicros()),
           "expired");
       return;
     }
-    if (refusal != null || run.firstSequence() > nextSequence) {
+    if (refusal != null || batch.firstSequence() > nextSequence) {
       Responses.writeWriteRefusal(
           response,
-          run,
+          batch,
           refusal == null ? Refusal.SEQUENCE_GAP : refusal,
           leaderId,
           "refused as " + refusal);
       return;
     }
-    sessions.put(run.sessionId(), session);
-    session.stamp = Math.max(session.stamp, run.sessionStamp());
-    var operations = new ByteReader(run.frame(), run.operationsOffset(), run.operationsLength());
-    for (long sequence = run.firstSequence(); sequence < run.getEndSequence(); sequence++) {
+    sessions.put(batch.sessionId(), session);
+    session.stamp = Math.max(session.stamp, batch.sessionStamp());
+    var operations =
+        new ByteReader(batch.frame(), batch.operationsOffset(), batch.operationsLength());
+    for (long sequence = batch.firstSequence(); sequence < batch.getEndSequence(); sequence++) {
       byte[] operation = operations.readSizedBytes();
       if (sequence == nextSequence) {
         session.offsets.put(nextSequence++, (long) appliedIds.size());
@@ -228,13 +229,19 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
     }
     session.nextSequence = nextSequence;
     if (losesLeadershipAfterApply.getAsBoolean()) {
-      Responses.writeWriteRefusal(response, run, Refusal.LEADERSHIP_LOST, leaderId, "stepped down");
+      Responses.writeWriteRefusal(
+          response, batch, Refusal.LEADERSHIP_LOST, leaderId, "stepped down");
       return;
     }
-    for (long sequence = run.firstSequence(); sequence < run.getEndSequence(); sequence++) {
+    for (long sequence = batch.firstSequence(); sequence < batch.getEndSequence(); sequence++) {
       if (session.offsets.containsKey(sequence)) {
         Responses.writeWriteResult(
-            response, run.tag(), sequence, WriteStatus.APPLIED, session.offsets.get(sequence), "");
+            response,
+            batch.tag(),
+            sequence,
+            WriteStatus.APPLIED,
+            session.offsets.get(sequence),
+            "");
       }
     }
   }
@@ -337,9 +344,9 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
       int writeCount = 0;
       for (var input = new ByteReader(frame, 1, frame.length - 1); input.hasRemaining(); ) {
         if (frame[0] == FrameType.WRITE) {
-          WriteRun run = WriteRun.read(input, Caller.UNRESTRICTED);
-          writeCount += run.count();
-          serveRun(nodeId, run, response);
+          WriteRequestBatch batch = WriteRequestBatch.read(input, Caller.UNRESTRICTED);
+          writeCount += batch.count();
+          serveBatch(nodeId, batch, response);
         } else {
           serveLookup(nodeId, input, response);
         }

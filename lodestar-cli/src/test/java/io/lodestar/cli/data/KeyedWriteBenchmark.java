@@ -56,7 +56,7 @@ class KeyedWriteBenchmark {
       assertThat(submitKeyedWrite(table, recentIndex).join())
           .isEqualTo(new WriteResult.Applied(0, recentIndex));
 
-      fillKeyTable(cluster.getServers(), MINUTE_COUNT * WRITES_PER_MINUTE);
+      fillIdempotencyTable(cluster.getServers(), MINUTE_COUNT * WRITES_PER_MINUTE);
       measureOtherWriters(cluster.getServers());
     }
   }
@@ -77,7 +77,7 @@ class KeyedWriteBenchmark {
   }
 
   /** Sends new keys in a closed loop until the bucket refuses them. */
-  private static void fillKeyTable(String servers, int firstIndex) {
+  private static void fillIdempotencyTable(String servers, int firstIndex) {
     ClientConfig config = ClientConfig.of(servers).withRequestTimeout(Duration.ofSeconds(2));
     try (Lodestar client = Lodestar.connectToCluster(config)) {
       Table table = client.openTable("keyed");

@@ -60,7 +60,7 @@ final class SessionOpener implements ConnectionListener, Responses.Handler {
       var frame = new ByteWriter();
       frame.writeByte(FrameType.WRITE);
       for (int sessionId = resultCount + 1; sessionId <= endId; sessionId++) {
-        WriteRequestWriter.writeRunHeader(
+        WriteRequestWriter.writeBatchHeader(
             frame,
             /* tag= */ sessionId,
             table.getGroupId(0),

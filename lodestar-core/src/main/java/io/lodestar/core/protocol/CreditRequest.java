@@ -25,7 +25,10 @@ import io.lodestar.core.schema.Limits;
  */
 public record CreditRequest(
     RequestKind kind, long consumedBytes, long groupId, int minBytes, int maxBytes) {
-  /** The cost of a run or a lookup beyond its payload, so that tiny requests are bounded too. */
+  /**
+   * The cost of a request batch or a lookup beyond its payload, so that tiny requests are bounded
+   * too.
+   */
   public static final int OVERHEAD_BYTES = 256;
 
   /** A page is rarely full, so it costs a fraction of its limit. */
@@ -34,7 +37,7 @@ public record CreditRequest(
   /** The most that one credit request obtains, unless {@code minBytes} is larger. */
   public static final int QUANTUM_BYTES = 256 << 10;
 
-  /** The cost of a run of the largest write, with its length prefix. */
+  /** The cost of a request batch of the largest write, with its length prefix. */
   public static final int MAX_COST_BYTES =
       Limits.MAX_OPERATION_BYTES + Integer.BYTES + OVERHEAD_BYTES;
 

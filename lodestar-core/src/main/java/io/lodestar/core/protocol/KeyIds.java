@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 
 /**
- * The hashes by which a run names its idempotency key.
+ * The hashes by which a request batch names its idempotency key.
  *
  * @param unscopedId under which releases up to transport version 2 stored the key
  * @param scopedId the id within its caller's keys, or {@link #DERIVED}. Only a node may choose it.

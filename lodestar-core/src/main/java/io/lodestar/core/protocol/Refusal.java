@@ -3,9 +3,9 @@ package io.lodestar.core.protocol;
 import io.lodestar.core.bytes.MalformedDataException;
 
 /**
- * Why a shard did not process a run of writes or a lookup. Except with {@link #LEADERSHIP_LOST},
- * the refused transmission had no effect, although an earlier transmission of the same writes may
- * have.
+ * Why a shard did not process a request batch of writes or a lookup. Except with {@link
+ * #LEADERSHIP_LOST}, the refused transmission had no effect, although an earlier transmission of
+ * the same writes may have.
  */
 public enum Refusal {
   /** This replica does not lead. The detail is the leader's node id, or 0 if it is unknown. */
@@ -58,12 +58,12 @@ public enum Refusal {
   SCHEMA_MISMATCH(11),
 
   /**
-   * An unknown idempotency key may have expired while its run was in transit. The detail is the
-   * node's monotonic time in milliseconds. Retry at once.
+   * An unknown idempotency key may have expired while its request batch was in transit. The detail
+   * is the node's monotonic time in milliseconds. Retry at once.
    */
   POSSIBLY_DELAYED(12);
 
-  /** The bucket has verified that the idempotency key of a refused run is new. */
+  /** The bucket has verified that the idempotency key of a refused request batch is new. */
   public static final long NEW_KEY_DETAIL = 1;
 
   /** The session may have {@code Limits.SMALL_WINDOW_WRITE_COUNT} writes in progress. */

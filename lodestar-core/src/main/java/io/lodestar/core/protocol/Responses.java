@@ -79,10 +79,10 @@ public final class Responses {
   }
 
   public static void writeWriteRefusal(
-      ByteWriter frame, WriteRun run, Refusal refusal, long detail, String message) {
-    writeHeader(frame, WRITE_REFUSAL, run.tag());
-    frame.writeVarLong(run.firstSequence());
-    frame.writeVarInt(run.count());
+      ByteWriter frame, WriteRequestBatch batch, Refusal refusal, long detail, String message) {
+    writeHeader(frame, WRITE_REFUSAL, batch.tag());
+    frame.writeVarLong(batch.firstSequence());
+    frame.writeVarInt(batch.count());
     writeRefusal(frame, refusal, detail, message);
   }
 

@@ -46,9 +46,9 @@ public final class WriteFingerprints {
     return fingerprint % 2 != 0;
   }
 
-  /** Compares the single write of {@code run} with the one that has {@code storedFingerprint}. */
-  public static Match compareRun(Schema schema, WriteRun run, long storedFingerprint) {
-    if (run.fingerprint() == storedFingerprint) {
+  /** Compares the single write of {@code batch} with the one that has {@code storedFingerprint}. */
+  public static Match compareBatch(Schema schema, WriteRequestBatch batch, long storedFingerprint) {
+    if (batch.fingerprint() == storedFingerprint) {
       return Match.SAME;
     }
     if (!isLegacy(storedFingerprint)) {
@@ -57,7 +57,7 @@ public final class WriteFingerprints {
     try {
       return compareWithLegacy(
           schema,
-          new ByteReader(run.frame(), run.operationsOffset(), run.operationsLength())
+          new ByteReader(batch.frame(), batch.operationsOffset(), batch.operationsLength())
               .readSizedBytes(),
           storedFingerprint);
     } catch (IllegalArgumentException | MalformedDataException e) {

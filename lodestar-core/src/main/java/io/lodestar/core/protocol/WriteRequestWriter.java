@@ -3,8 +3,8 @@ package io.lodestar.core.protocol;
 import io.lodestar.core.bytes.ByteWriter;
 
 /**
- * Encodes {@link FrameType#WRITE} frames: the type byte, then any number of <em>runs</em>. A run is
- * consecutive writes of one session to one bucket.
+ * Encodes {@link FrameType#WRITE} frames: the type byte, then any number of <em>request
+ * batches</em>. A request batch is consecutive writes of one session to one bucket.
  *
  * <pre>
  * varlong tag, varlong groupId, varint schemaId, long sessionId, long sessionStamp,
@@ -14,8 +14,9 @@ import io.lodestar.core.bytes.ByteWriter;
  *
  * <p><b>Sessions.</b> A session belongs to one client and one bucket. The client draws a random
  * {@code sessionId}, takes its wall clock in microseconds as {@code sessionStamp}, and numbers its
- * writes from 0; an atomic batch is one write. The first run to commit opens the session. The
- * leader evaluates only the next sequence number, and answers a lower one with its original result.
+ * writes from 0; an atomic batch is one write. The first request batch to commit opens the session.
+ * The leader evaluates only the next sequence number, and answers a lower one with its original
+ * result.
  *
  * <p>{@code confirmedSequence} is the lowest sequence whose result the client still awaits. The
  * bucket forgets the results below it, and never evaluates a write below it, so a write that passed
@@ -28,22 +29,25 @@ import io.lodestar.core.bytes.ByteWriter;
  * write of that session has an unknown outcome. While a client awaits no result it may advance the
  * stamp, so that the session reopens if it has expired. The bucket keeps the greatest one.
  *
- * <p>A write with an idempotency key is a run of its own, with sequence 0 and the unscoped one of
- * its {@link KeyIds} as session id. Its {@code fingerprint} comes from {@link WriteFingerprints}. A
- * run whose fingerprint differs from its session's gets {@link Refusal#INVALID}. A key that lost
- * entries may have held gets {@link Refusal#OUTCOME_UNKNOWN}. So does an unknown key that may have
- * expired during its call, which began {@code ageMillis} before the transmission. {@code
- * sentMillis} is a lower bound of the time of that, by the node's monotonic clock. With {@link
- * WriteRun#REPETITION_ONLY_AGE}, an unknown key gets {@link Refusal#INVALID}.
+ * <p>A write with an idempotency key is a request batch of its own, with sequence 0 and the
+ * unscoped one of its {@link KeyIds} as session id. Its {@code fingerprint} comes from {@link
+ * WriteFingerprints}. A request batch whose fingerprint differs from its session's gets {@link
+ * Refusal#INVALID}. A key that lost entries may have held gets {@link Refusal#OUTCOME_UNKNOWN}. So
+ * does an unknown key that may have expired during its call, which began {@code ageMillis} before
+ * the transmission. {@code sentMillis} is a lower bound of the time of that, by the node's
+ * monotonic clock. With {@link WriteRequestBatch#REPETITION_ONLY_AGE}, an unknown key gets {@link
+ * Refusal#INVALID}.
  *
- * <p>Each write gets one result, unless its run is refused or its sequence is confirmed first. Both
- * echo {@code tag}, which the server does not interpret.
+ * <p>Each write gets one result, unless its request batch is refused or its sequence is confirmed
+ * first. Both echo {@code tag}, which the server does not interpret.
  */
 public final class WriteRequestWriter {
   private WriteRequestWriter() {}
 
-  /** Starts a run. {@code count} calls of {@link ByteWriter#writeSizedBytes} must follow. */
-  public static void writeRunHeader(
+  /**
+   * Starts a request batch. {@code count} calls of {@link ByteWriter#writeSizedBytes} must follow.
+   */
+  public static void writeBatchHeader(
       ByteWriter frame,
       long tag,
       long groupId,

@@ -6,7 +6,7 @@ import io.lodestar.core.bytes.Bytes;
 
 /**
  * Encodes the writes that carry a {@link WriterToken}. Each replaces an operation of {@link
- * OperationWriter} in a run, and gets one result.
+ * OperationWriter} in a request batch, and gets one result.
  *
  * <pre>
  * byte FENCED_WRITE, token, varlong checkpointId, operation or batch

@@ -27,8 +27,8 @@ class KeyIdsTest {
 
   private static long decodeId(KeyIds key, Caller sender) {
     var frame = new ByteWriter();
-    WriteRequestWriter.writeRunHeader(
+    WriteRequestWriter.writeBatchHeader(
         frame, 0, 0, 0, key.unscopedId(), 1, 2, key.scopedId(), 0, 0, 0, 0, 0);
-    return WriteRun.read(new ByteReader(frame.toByteArray()), sender).sessionId();
+    return WriteRequestBatch.read(new ByteReader(frame.toByteArray()), sender).sessionId();
   }
 }

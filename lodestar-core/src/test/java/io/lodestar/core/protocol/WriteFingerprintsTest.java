@@ -17,7 +17,7 @@ class WriteFingerprintsTest {
 
   @Test
   void orderOfConditionsIsNoDifference() {
-    long fingerprint = createRun(ORIGINAL).fingerprint();
+    long fingerprint = createBatch(ORIGINAL).fingerprint();
 
     assertThat(compareWrite(REORDERED, fingerprint)).isEqualTo(Match.SAME);
     assertThat(compareWrite("'if':'stock >= 3','if_exists':true", fingerprint))
@@ -42,10 +42,10 @@ class WriteFingerprintsTest {
   }
 
   private static Match compareWrite(String conditions, long storedFingerprint) {
-    return WriteFingerprints.compareRun(SCHEMA, createRun(conditions), storedFingerprint);
+    return WriteFingerprints.compareBatch(SCHEMA, createBatch(conditions), storedFingerprint);
   }
 
-  private static WriteRun createRun(String conditions) {
+  private static WriteRequestBatch createBatch(String conditions) {
     byte[] json =
         ("{'op':'upsert','row':{'id':1,'stock':1}"
                 + (conditions.isEmpty() ? "" : ",")
@@ -57,7 +57,7 @@ class WriteFingerprintsTest {
     var frame = new ByteWriter();
     frame.writeSizedBytes(write);
     long fingerprint = WriteFingerprints.computeFingerprint(SCHEMA, write);
-    return new WriteRun(
+    return new WriteRequestBatch(
         0, 0, 0, 1, 1, fingerprint, 0, 0, 0, 0, 0, 1, frame.getArray(), 0, frame.getLength());
   }
 }

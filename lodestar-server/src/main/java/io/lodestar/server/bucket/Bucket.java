@@ -6,7 +6,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.Configuration;
@@ -141,7 +141,7 @@ public final class Bucket implements StateMachine {
     lagMeter = new HistoryLagMeter(context, changelog);
     adoptLoggedSchema();
     rows.updateReadiness();
-    adoptLoggedFence();
+    adoptLoggedDrop();
   }
 
   public Changelog getChangelog() {
@@ -179,7 +179,8 @@ public final class Bucket implements StateMachine {
 
   /**
    * Stops serving and indexing permanently. As the leader, now or later, this replica also commits
-   * the fence, which does the same to the replicas whose nodes have not learned of the drop.
+   * the TABLE_DROPPED record, which does the same to the replicas whose nodes have not learned of
+   * the drop.
    */
   @Override
   public void markDropped() {
@@ -188,13 +189,13 @@ public final class Bucket implements StateMachine {
       rows.close();
       replica.onStateMachineChanged();
       context.listener().onDrop(changelog);
-      proposeMissingFence();
+      proposeMissingDropRecord();
     }
   }
 
-  /** Returns whether the fence is committed, after which no replica can serve. */
-  public boolean isFenced() {
-    return state.isFenced();
+  /** Returns whether the TABLE_DROPPED record is committed, after which no replica can serve. */
+  public boolean isDropCommitted() {
+    return state.isDropCommitted();
   }
 
   @Override
@@ -202,35 +203,41 @@ public final class Bucket implements StateMachine {
     return dropped;
   }
 
-  public void submitWrites(Responder responder, WriteRun run) {
+  public void submitWrites(Responder responder, WriteRequestBatch batch) {
     String historyRefusal = historyGuard.findWriteRefusal();
     if (leader == null) {
-      responder.refuseRun(
-          run, Refusal.NOT_LEADER, replica.getLeaderId(), "this replica does not lead the bucket");
+      responder.refuseBatch(
+          batch,
+          Refusal.NOT_LEADER,
+          replica.getLeaderId(),
+          "this replica does not lead the bucket");
     } else if (historyRefusal != null) {
-      renewKey(run);
-      responder.refuseRun(run, Refusal.NOT_READY, 0, historyRefusal);
+      renewKey(batch);
+      responder.refuseBatch(batch, Refusal.NOT_READY, 0, historyRefusal);
     } else if (!isReady()
-        || Schema.extractColumnCount(run.schemaId()) > table.schema().getColumnCount()) {
-      renewKey(run);
-      responder.refuseRun(
-          run,
+        || Schema.extractColumnCount(batch.schemaId()) > table.schema().getColumnCount()) {
+      renewKey(batch);
+      responder.refuseBatch(
+          batch,
           Refusal.NOT_READY,
           0,
           isReady()
               ? "the leader does not have the added column yet"
               : "the leader's index is catching up");
-    } else if (!table.schema().hasPrefix(run.schemaId())) {
-      responder.refuseRun(run, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
+    } else if (!table.schema().hasPrefix(batch.schemaId())) {
+      responder.refuseBatch(batch, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
     } else {
-      leader.submit(responder, run);
+      leader.submit(responder, batch);
     }
   }
 
-  /** Keeps the idempotency key of a run that is being refused, since it may be repeated again. */
-  public void renewKey(WriteRun run) {
+  /**
+   * Keeps the idempotency key of a request batch that is being refused, since it may be repeated
+   * again.
+   */
+  public void renewKey(WriteRequestBatch batch) {
     if (leader != null) {
-      leader.renewKey(run);
+      leader.renewKey(batch);
     }
   }
 
@@ -375,7 +382,7 @@ public final class Bucket implements StateMachine {
       } else {
         rows.skipEntry();
       }
-      adoptLoggedFence();
+      adoptLoggedDrop();
     }
     if (leader != null) {
       leader.onApplied();
@@ -489,7 +496,7 @@ public final class Bucket implements StateMachine {
     } else {
       rows.clear();
     }
-    adoptLoggedFence();
+    adoptLoggedDrop();
   }
 
   @Override
@@ -608,20 +615,20 @@ public final class Bucket implements StateMachine {
       lagMeter.markLeadershipStart();
       historyGuard.onLeadershipGained(hasKnownLeader);
       hasKnownLeader = true;
-      proposeMissingFence();
+      proposeMissingDropRecord();
       context.listener().onLeadershipChange(changelog);
       electionQueue.onLeaderElected();
     }
   }
 
-  private void proposeMissingFence() {
-    if (dropped && leader != null && !state.isFenced()) {
-      leader.proposeFence();
+  private void proposeMissingDropRecord() {
+    if (dropped && leader != null && !state.isDropCommitted()) {
+      leader.proposeTableDropped();
     }
   }
 
-  private void adoptLoggedFence() {
-    if (state.isFenced()) {
+  private void adoptLoggedDrop() {
+    if (state.isDropCommitted()) {
       markDropped();
     }
   }

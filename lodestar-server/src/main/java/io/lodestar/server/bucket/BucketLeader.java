@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.clock.ClusterClock;
@@ -19,12 +19,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
- * The write path of a bucket during one term of leadership. Runs wait for the shard's next round,
- * in which they are evaluated together, in arrival order. They are answered from the committed
- * session table, so that a first attempt and a retry take the same path. All of the leader's state
- * is discarded when the term ends.
+ * The write path of a bucket during one term of leadership. Request batches wait for the shard's
+ * next round, in which they are evaluated together, in arrival order. They are answered from the
+ * committed session table, so that a first attempt and a retry take the same path. All of the
+ * leader's state is discarded when the term ends.
  */
-final class BucketLeader implements Proposer.RunListener {
+final class BucketLeader implements Proposer.RequestBatchListener {
   /**
    * Evaluation pauses above this many unapplied bytes, since a small write can change a large row.
    */
@@ -33,7 +33,7 @@ final class BucketLeader implements Proposer.RunListener {
   /** Lookups wait for at most this many writes. */
   private static final int MAX_ENTRY_WRITE_COUNT = 128;
 
-  /** Why the evaluation of a run ended. */
+  /** Why the evaluation of a request batch ended. */
   private enum Outcome {
     EVALUATED,
     ENTRY_FULL,
@@ -51,7 +51,7 @@ final class BucketLeader implements Proposer.RunListener {
   private final WriterFence writerFence;
   private final ExpiryScheduler expiry;
   private final RowLoader loader;
-  private final RunQueue queue;
+  private final RequestBatchQueue queue;
   private final Evaluator.Target target;
   private Evaluator evaluator;
   private final int initialColumnCount;
@@ -87,7 +87,7 @@ final class BucketLeader implements Proposer.RunListener {
                 TimeUnit.MICROSECONDS.toMillis(context.sessionTimeoutMicros())));
     writerFence = new WriterFence(state.getWriters(), entry);
     loader = new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::resume);
-    queue = new RunQueue(workspace, rows, loader);
+    queue = new RequestBatchQueue(workspace, rows, loader);
     target = new Evaluator.Target(overlay, loader, entry);
     evaluator = workspace.getEvaluator(table.schema());
     initialColumnCount = table.initialColumnCount();
@@ -119,9 +119,11 @@ final class BucketLeader implements Proposer.RunListener {
     evaluator = workspace.getEvaluator(schema);
   }
 
-  void submit(Responder responder, WriteRun run) {
+  void submit(Responder responder, WriteRequestBatch batch) {
     queue.add(
-        new PendingRun(responder, run, context.writeMetrics().startRequest()), evaluator, target);
+        new PendingRequestBatch(responder, batch, context.writeMetrics().startRequest()),
+        evaluator,
+        target);
     proposer.requestSeal();
   }
 
@@ -136,9 +138,9 @@ final class BucketLeader implements Proposer.RunListener {
                 isApplied ? state.getPosition().timestampMicros() : Changelog.NOT_LEADER));
   }
 
-  /** Makes the idempotency key of a refused run count as used, if it has a known one. */
-  void renewKey(WriteRun run) {
-    if (run.hasIdempotencyKey() && !closed && sessions.getKeys().renewKey(run)) {
+  /** Makes the idempotency key of a refused request batch count as used, if it has a known one. */
+  void renewKey(WriteRequestBatch batch) {
+    if (batch.hasIdempotencyKey() && !closed && sessions.getKeys().renewKey(batch)) {
       proposer.requestSeal();
     }
   }
@@ -164,20 +166,21 @@ final class BucketLeader implements Proposer.RunListener {
   /** See {@link StateMachine#sealEntry}. */
   boolean sealEntry() {
     checkState(entry.getLength() == 0, "another leader has left an entry unsealed");
-    List<PendingRun> evaluatedRuns = new ArrayList<>(Math.min(queue.size(), MAX_ENTRY_WRITE_COUNT));
+    List<PendingRequestBatch> evaluatedBatches =
+        new ArrayList<>(Math.min(queue.size(), MAX_ENTRY_WRITE_COUNT));
     boolean hasMore =
         !queue.isEmpty()
             && replica.getBacklogBytes() <= MAX_BACKLOG_BYTES
             && context.evaluationMemory().checkSpace(this)
-            && evaluateQueue(evaluatedRuns);
+            && evaluateQueue(evaluatedBatches);
     hasMore |= sessions.getKeys().logRenewals(entry, proposer::awaitEntry);
     sessions.getKeys().logCommit(state.getPosition().index(), entry);
-    proposer.seal(evaluatedRuns);
+    proposer.seal(evaluatedBatches);
     reportUnappliedBytes();
     return hasMore;
   }
 
-  /** Reports that something for which the queued runs may have waited is available. */
+  /** Reports that something for which the queued request batches may have waited is available. */
   void resume() {
     if (!queue.isEmpty()) {
       queue.startReads(evaluator, target);
@@ -194,37 +197,40 @@ final class BucketLeader implements Proposer.RunListener {
   }
 
   @Override
-  public void onApplied(List<PendingRun> runs) {
+  public void onApplied(List<PendingRequestBatch> batches) {
     long sum = 0;
-    for (PendingRun pending : runs) {
+    for (PendingRequestBatch pending : batches) {
       sum +=
-          pending.run.tag()
-              + pending.run.operationsLength()
+          pending.batch.tag()
+              + pending.batch.operationsLength()
               + requireNonNull(pending.session).nextSequence;
     }
     workspace.prefetchSum += sum;
-    for (PendingRun pending : runs) {
-      sessions.answerRun(pending.run, requireNonNull(pending.session), pending.responder);
+    for (PendingRequestBatch pending : batches) {
+      sessions.answerBatch(pending.batch, requireNonNull(pending.session), pending.responder);
       context
           .writeMetrics()
-          .finishRequest(pending.run.groupId(), pending.startNanos, pending.run.count());
-      pending.responder.finishRun(pending.run);
+          .finishRequest(pending.batch.groupId(), pending.startNanos, pending.batch.count());
+      pending.responder.finishBatch(pending.batch);
     }
   }
 
   @Override
-  public void onAbandoned(PendingRun pending) {
-    pending.responder.refuseRun(
-        pending.run,
+  public void onAbandoned(PendingRequestBatch pending) {
+    pending.responder.refuseBatch(
+        pending.batch,
         pending.session == null ? Refusal.NOT_LEADER : Refusal.LEADERSHIP_LOST,
         replica.getLeaderId(),
         "the leader stepped down");
   }
 
-  /** Refuses the queued writes, and proposes the fence behind those that it has evaluated. */
-  void proposeFence() {
+  /**
+   * Refuses the queued writes, and proposes the TABLE_DROPPED record behind those that it has
+   * evaluated.
+   */
+  void proposeTableDropped() {
     abandonQueue();
-    entry.addFence();
+    entry.addTableDropped();
     proposer.seal(List.of());
   }
 
@@ -247,7 +253,7 @@ final class BucketLeader implements Proposer.RunListener {
   }
 
   /** Fills one entry, and returns whether it ended only because it is full. */
-  private boolean evaluateQueue(List<PendingRun> evaluatedRuns) {
+  private boolean evaluateQueue(List<PendingRequestBatch> evaluatedBatches) {
     if (evaluator.getSchema().getColumnCount() > loggedColumnCount) {
       List<Column> columns = evaluator.getSchema().getColumns();
       entry.addSchema(columns.subList(initialColumnCount, columns.size()));
@@ -257,15 +263,15 @@ final class BucketLeader implements Proposer.RunListener {
     long nowMicros = context.loop().getCurrentTimeMicros();
     Outcome outcome = Outcome.EVALUATED;
     while (outcome == Outcome.EVALUATED && !queue.isEmpty()) {
-      PendingRun head = queue.getFirst();
+      PendingRequestBatch head = queue.getFirst();
       if (isEntryFull()) {
         outcome = Outcome.ENTRY_FULL;
-      } else if (head.session == null && !admitRun(head, nowMicros)) {
-        PendingRun unused = queue.removeFirst();
+      } else if (head.session == null && !admitBatch(head, nowMicros)) {
+        PendingRequestBatch unused = queue.removeFirst();
       } else {
-        outcome = evaluateRun(head, requireNonNull(head.session));
+        outcome = evaluateBatch(head, requireNonNull(head.session));
         if (outcome == Outcome.EVALUATED) {
-          evaluatedRuns.add(queue.removeFirst());
+          evaluatedBatches.add(queue.removeFirst());
         }
       }
     }
@@ -291,34 +297,34 @@ final class BucketLeader implements Proposer.RunListener {
     unappliedBytes = byteCount;
   }
 
-  private boolean admitRun(PendingRun pending, long nowMicros) {
-    pending.run = sessions.getKeys().resolveKey(pending.run);
-    RunRefusal refusal = sessions.check(pending.run, evaluator.getSchema(), nowMicros);
+  private boolean admitBatch(PendingRequestBatch pending, long nowMicros) {
+    pending.batch = sessions.getKeys().resolveKey(pending.batch);
+    RequestRefusal refusal = sessions.check(pending.batch, evaluator.getSchema(), nowMicros);
     if (refusal != null) {
       if (refusal.refusal() == Refusal.OUTCOME_UNKNOWN) {
-        renewKey(pending.run);
+        renewKey(pending.batch);
       }
-      pending.responder.refuseRun(
-          pending.run, refusal.refusal(), refusal.detail(), refusal.message());
+      pending.responder.refuseBatch(
+          pending.batch, refusal.refusal(), refusal.detail(), refusal.message());
       return false;
     }
-    pending.session = sessions.admit(pending.run, entry);
+    pending.session = sessions.admit(pending.batch, entry);
     return true;
   }
 
-  /** Evaluates the rest of the run, as far as it can. */
-  private Outcome evaluateRun(PendingRun pending, SessionOverlay.ActiveSession session) {
-    WriteRun run = pending.run;
+  /** Evaluates the rest of the request batch, as far as it can. */
+  private Outcome evaluateBatch(PendingRequestBatch pending, SessionOverlay.ActiveSession session) {
+    WriteRequestBatch batch = pending.batch;
     ByteReader input = workspace.operations;
     long readCount = loader.getStartedReadCount();
-    sessions.startResults(run, session, entry);
+    sessions.startResults(batch, session, entry);
     pending.wrapWrites(input, pending.position);
     while (input.hasRemaining()) {
       int length = input.readVarInt();
       int offset = input.skip(length);
       if (pending.sequence == session.nextSequence) {
         long startOffset = entry.getEndOffset();
-        if (!writerFence.evaluate(evaluator, target, run.frame(), offset, length)) {
+        if (!writerFence.evaluate(evaluator, target, batch.frame(), offset, length)) {
           entry.discardEmptySession();
           if (loader.getStartedReadCount() > readCount && queue.hasPrefetchedHead()) {
             queue.restartReads();

@@ -37,7 +37,7 @@ import java.util.zip.CRC32C;
  *               and the unreliable times of history (both from version 2); alone in its
  *               entry. Unless keepsLog is set, the bucket continues at historyEndOffset.
  *               A varlong commonEndOffset follows if that is below historyEndOffset.
- *      FENCE    no field. The table was dropped, and no write follows.
+ *      TABLE_DROPPED  no field. The table was dropped, and no write follows.
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
@@ -55,7 +55,7 @@ final class Entries {
   static final int EXPIRY = 3;
   static final int SCHEMA = 4;
   static final int EPOCH = 5;
-  static final int FENCE = 6;
+  static final int TABLE_DROPPED = 6;
   static final int COMMIT = 7;
   static final int LOST_SESSION_EXPIRY = 8;
   static final int UNRELIABLE_TIMES = 9;

@@ -3,7 +3,7 @@ package io.lodestar.server.bucket;
 import com.google.common.base.Ascii;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
 import java.util.List;
@@ -73,25 +73,25 @@ final class EntryBuilder {
     }
   }
 
-  /** Starts the results of {@code run}, from {@code firstSequence} on. */
-  void startSession(WriteRun run, long firstSequence) {
+  /** Starts the results of {@code batch}, from {@code firstSequence} on. */
+  void startSession(WriteRequestBatch batch, long firstSequence) {
     sessionStart = records.getLength();
     records.writeByte(Entries.SESSION);
-    records.writeLong(run.sessionId());
-    records.writeLong(run.sessionStamp());
-    records.writeVarLong(run.fingerprint());
-    records.writeVarLong(run.confirmedSequence());
+    records.writeLong(batch.sessionId());
+    records.writeLong(batch.sessionStamp());
+    records.writeVarLong(batch.fingerprint());
+    records.writeVarLong(batch.confirmedSequence());
     records.writeVarLong(firstSequence);
     sessionEnd = records.getLength();
   }
 
   /** Like {@link #startSession}, in fewer bytes, for a session that is committed. */
-  void continueSession(WriteRun run, long firstSequence) {
+  void continueSession(WriteRequestBatch batch, long firstSequence) {
     sessionStart = records.getLength();
     records.writeByte(Entries.OPEN_SESSION);
-    records.writeLong(run.sessionId());
+    records.writeLong(batch.sessionId());
     records.writeVarLong(firstSequence);
-    records.writeVarLong(firstSequence - run.confirmedSequence());
+    records.writeVarLong(firstSequence - batch.confirmedSequence());
     sessionEnd = records.getLength();
   }
 
@@ -190,8 +190,8 @@ final class EntryBuilder {
     record.write(records);
   }
 
-  void addFence() {
-    records.writeByte(Entries.FENCE);
+  void addTableDropped() {
+    records.writeByte(Entries.TABLE_DROPPED);
   }
 
   /** Logs the columns that follow the table's initial ones. */

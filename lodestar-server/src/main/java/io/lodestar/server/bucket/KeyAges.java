@@ -96,7 +96,7 @@ final class KeyAges {
   }
 
   /** Makes all keys of {@code keys} count as used at the next logged value of the clock. */
-  void restart(KeyTable keys) {
+  void restart(IdempotencyTable keys) {
     samples.clear();
     renewedIds.clear();
     renewedIds.trim();

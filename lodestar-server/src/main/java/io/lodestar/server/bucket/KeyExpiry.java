@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lodestar.core.protocol.Refusal;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -42,19 +42,23 @@ final class KeyExpiry {
   }
 
   /**
-   * Returns whether the call of {@code run} began so long ago that its key may have expired since.
+   * Returns whether the call of {@code batch} began so long ago that its key may have expired
+   * since.
    */
-  boolean mayHaveExpired(WriteRun run) {
-    return isBeforeHorizon(run.ageMillis());
+  boolean mayHaveExpired(WriteRequestBatch batch) {
+    return isBeforeHorizon(batch.ageMillis());
   }
 
-  /** Refuses a run with an unknown key if its time in transit may hide that the key has expired. */
-  @Nullable RunRefusal checkTransitTime(WriteRun run) {
+  /**
+   * Refuses a request batch with an unknown key if its time in transit may hide that the key has
+   * expired.
+   */
+  @Nullable RequestRefusal checkTransitTime(WriteRequestBatch batch) {
     long nowMillis = NANOSECONDS.toMillis(nanoClock.getAsLong());
     long maxAgeMillis =
-        saturatedAdd(run.ageMillis(), saturatedSubtract(nowMillis, run.sentMillis()));
-    return isBeforeHorizon(maxAgeMillis) && !mayHaveExpired(run)
-        ? new RunRefusal(
+        saturatedAdd(batch.ageMillis(), saturatedSubtract(nowMillis, batch.sentMillis()));
+    return isBeforeHorizon(maxAgeMillis) && !mayHaveExpired(batch)
+        ? new RequestRefusal(
             Refusal.POSSIBLY_DELAYED, nowMillis, "the request may have been delayed in transit")
         : null;
   }

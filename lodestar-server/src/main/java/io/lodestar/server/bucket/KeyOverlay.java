@@ -6,7 +6,7 @@ import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteFingerprints;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -17,7 +17,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's view of the idempotency keys: the committed table, and its own unanswered runs. */
+/**
+ * A leader's view of the idempotency keys: the committed table, and its own unanswered requests.
+ */
 final class KeyOverlay {
   /** Bounds an entry. */
   private static final int MAX_ENTRY_RENEWAL_COUNT = 2048;
@@ -28,7 +30,7 @@ final class KeyOverlay {
           + " had no effect, and repetitions get the same answer. After a loss, new keys work again"
           + " when session.timeout has passed";
 
-  private record PendingKey(long fingerprint, int runCount) {}
+  private record PendingKey(long fingerprint, int batchCount) {}
 
   private final SessionTable table;
   private final MemoryAccount memory;
@@ -58,51 +60,53 @@ final class KeyOverlay {
     return expiry;
   }
 
-  /** Returns {@code run} with the id under which its key is stored, or will be. */
-  WriteRun resolveKey(WriteRun run) {
-    KeyResult stored = run.hasIdempotencyKey() ? table.getKeys().find(run.unscopedKeyId()) : null;
+  /** Returns {@code batch} with the id under which its key is stored, or will be. */
+  WriteRequestBatch resolveKey(WriteRequestBatch batch) {
+    KeyResult stored =
+        batch.hasIdempotencyKey() ? table.getKeys().find(batch.unscopedKeyId()) : null;
     return stored != null && WriteFingerprints.isLegacy(stored.fingerprint())
-        ? run.withUnscopedKey()
-        : run;
+        ? batch.withUnscopedKey()
+        : batch;
   }
 
   boolean isKnown(long id) {
     return pendingKeys.containsKey(id) || table.getKeys().find(id) != null;
   }
 
-  /** Returns why a run with a key cannot be evaluated now, or null if it can. */
-  @Nullable RunRefusal check(WriteRun run, Schema schema) {
-    if (run.firstSequence() != 0 || run.confirmedSequence() != 0 || run.count() != 1) {
-      return new RunRefusal(
-          Refusal.INVALID, "a run with an idempotency key must be one write with sequence 0");
+  /** Returns why a request batch with a key cannot be evaluated now, or null if it can. */
+  @Nullable RequestRefusal check(WriteRequestBatch batch, Schema schema) {
+    if (batch.firstSequence() != 0 || batch.confirmedSequence() != 0 || batch.count() != 1) {
+      return new RequestRefusal(
+          Refusal.INVALID,
+          "a request batch with an idempotency key must be one write with sequence 0");
     }
-    PendingKey pending = pendingKeys.get(run.sessionId());
-    KeyResult committed = table.getKeys().find(run.sessionId());
+    PendingKey pending = pendingKeys.get(batch.sessionId());
+    KeyResult committed = table.getKeys().find(batch.sessionId());
     if (pending != null || committed != null) {
       long fingerprint =
           pending != null ? pending.fingerprint() : requireNonNull(committed).fingerprint();
-      return switch (WriteFingerprints.compareRun(schema, run, fingerprint)) {
+      return switch (WriteFingerprints.compareBatch(schema, batch, fingerprint)) {
         case SAME -> null;
         case DIFFERENT ->
-            new RunRefusal(
+            new RequestRefusal(
                 Refusal.INVALID, "the idempotency key was already used for a different write");
         case UNKNOWN ->
-            new RunRefusal(
+            new RequestRefusal(
                 Refusal.OUTCOME_UNKNOWN,
                 "the idempotency key was used before the upgrade, for this write or a different one."
                     + " This attempt had no effect");
       };
     }
     return checkSpace(
-        expiry.mayHaveExpired(run) || table.mayLackSessions() ? 0 : Refusal.NEW_KEY_DETAIL);
+        expiry.mayHaveExpired(batch) || table.mayLackSessions() ? 0 : Refusal.NEW_KEY_DETAIL);
   }
 
   /**
    * Makes a known key count as used although its repetition gets no record. Returns whether {@link
    * #logRenewals} must follow.
    */
-  boolean renewKey(WriteRun run) {
-    long id = resolveKey(run).sessionId();
+  boolean renewKey(WriteRequestBatch batch) {
+    long id = resolveKey(batch).sessionId();
     KeyResult committed = table.getKeys().find(id);
     if (committed == null
         || table.getKeyAges().getRenewedIds().contains(id)
@@ -135,49 +139,53 @@ final class KeyOverlay {
   }
 
   /**
-   * Admits a run that passed {@link #check}, until {@link #answerRun}, and returns whether its
-   * write must be evaluated.
+   * Admits a request batch that passed {@link #check}, until {@link #answerBatch}, and returns
+   * whether its write must be evaluated.
    *
    * @param mayBeLost whether a lost entry or an expired record may have held the key. It is then
    *     logged without a result, so that its outcome stays unknown for as long as it is repeated.
    */
-  boolean admit(WriteRun run, boolean mayBeLost, EntryBuilder entry) {
-    long id = run.sessionId();
+  boolean admit(WriteRequestBatch batch, boolean mayBeLost, EntryBuilder entry) {
+    long id = batch.sessionId();
     PendingKey pending = pendingKeys.get(id);
     pendingKeys.put(
-        id, new PendingKey(run.fingerprint(), pending == null ? 1 : pending.runCount() + 1));
+        id, new PendingKey(batch.fingerprint(), pending == null ? 1 : pending.batchCount() + 1));
     KeyResult committed = table.getKeys().find(id);
     if (committed != null) {
       // The record is complete, because an unapplied expiry may precede it.
-      if (table.getKeys().getByteCount() < KeyTable.MAX_BYTES) {
-        entry.addKeyResult(committed.markCommitted(), run.sessionStamp());
+      if (table.getKeys().getByteCount() < IdempotencyTable.MAX_BYTES) {
+        entry.addKeyResult(committed.markCommitted(), batch.sessionStamp());
       } else {
-        entry.addKeyRenewal(committed.markCommitted(), run.sessionStamp());
+        entry.addKeyRenewal(committed.markCommitted(), batch.sessionStamp());
       }
     } else if (pending != null) {
       // The original write precedes this record, and may have been waiting for its commit for long.
-      entry.addKeyRenewal(KeyResult.ofUnknownOutcome(id, run.fingerprint()), run.sessionStamp());
+      entry.addKeyRenewal(
+          KeyResult.ofUnknownOutcome(id, batch.fingerprint()), batch.sessionStamp());
     } else if (mayBeLost) {
-      entry.addKeyResult(KeyResult.ofUnknownOutcome(id, run.fingerprint()), run.sessionStamp());
+      entry.addKeyResult(KeyResult.ofUnknownOutcome(id, batch.fingerprint()), batch.sessionStamp());
     }
     return committed == null && pending == null && !mayBeLost;
   }
 
-  /** Writes the committed result of an admitted run whose entry is applied, and releases it. */
-  void answerRun(WriteRun run, Responder responder) {
-    KeyResult result = requireNonNull(table.getKeys().find(run.sessionId()));
+  /**
+   * Writes the committed result of an admitted request batch whose entry is applied, and releases
+   * it.
+   */
+  void answerBatch(WriteRequestBatch batch, Responder responder) {
+    KeyResult result = requireNonNull(table.getKeys().find(batch.sessionId()));
     WriteStatus status = result.status();
     if (status == null) {
       Responses.writeWriteRefusal(
-          responder.getFrame(), run, Refusal.OUTCOME_UNKNOWN, 0, UNKNOWN_OUTCOME_MESSAGE);
+          responder.getFrame(), batch, Refusal.OUTCOME_UNKNOWN, 0, UNKNOWN_OUTCOME_MESSAGE);
     } else {
       Responses.writeWriteResult(
-          responder.getResultFrame(), run.tag(), 0, status, result.offset(), result.error());
+          responder.getResultFrame(), batch.tag(), 0, status, result.offset(), result.error());
     }
-    PendingKey pending = requireNonNull(pendingKeys.remove(run.sessionId()));
-    if (pending.runCount() > 1) {
+    PendingKey pending = requireNonNull(pendingKeys.remove(batch.sessionId()));
+    if (pending.batchCount() > 1) {
       pendingKeys.put(
-          run.sessionId(), new PendingKey(pending.fingerprint(), pending.runCount() - 1));
+          batch.sessionId(), new PendingKey(pending.fingerprint(), pending.batchCount() - 1));
     }
   }
 
@@ -207,18 +215,18 @@ final class KeyOverlay {
   }
 
   /** New keys leave some space to repetitions, each of which also adds a record. */
-  private @Nullable RunRefusal checkSpace(long detail) {
+  private @Nullable RequestRefusal checkSpace(long detail) {
     long byteCount = table.getKeys().getByteCount();
-    if (byteCount >= KeyTable.MAX_BYTES - (1 << 20)) {
-      return new RunRefusal(
+    if (byteCount >= IdempotencyTable.MAX_BYTES - (1 << 20)) {
+      return new RequestRefusal(
           Refusal.OVERLOADED,
           detail,
           "the bucket's idempotency keys take %d of at most %d bytes; they expire after session.timeout"
-              .formatted(byteCount, KeyTable.MAX_BYTES));
+              .formatted(byteCount, IdempotencyTable.MAX_BYTES));
     }
     long walLimitBytes = limits.get().maxShardKeyBytes();
     if (memory.isFull() || memory.getUsedBytes() >= walLimitBytes) {
-      return new RunRefusal(
+      return new RequestRefusal(
           Refusal.OVERLOADED,
           detail,
           "the shard's idempotency keys take %d of at most %d bytes; they expire after session.timeout"

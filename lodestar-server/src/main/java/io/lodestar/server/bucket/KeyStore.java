@@ -91,7 +91,7 @@ public final class KeyStore {
   }
 
   /** Stores the new full blocks of {@code keys}, deletes expired ones, and counts their memory. */
-  void update(KeyTable keys, int renewedCount) {
+  void update(IdempotencyTable keys, int renewedCount) {
     accountMemory(keys.getMemoryBytes() + BYTES_PER_RENEWAL * renewedCount);
     if (suspended) {
       return;
@@ -131,7 +131,7 @@ public final class KeyStore {
     log.append(block.number, 0, BLOCK_TYPE, block.getArray());
   }
 
-  private void deleteExpiredBlocks(GroupLog blocks, KeyTable keys) {
+  private void deleteExpiredBlocks(GroupLog blocks, IdempotencyTable keys) {
     long number = blocks.getStartIndex();
     while (number < blocks.getLastIndex() && keys.hasExpired(getBlock(number + 1))) {
       number++;

@@ -37,7 +37,7 @@ final class LogState {
   private LogPosition position;
   private List<Column> columns;
   private Epoch epoch;
-  private boolean fenced;
+  private boolean dropCommitted;
   private WriterTable writers = new WriterTable();
   private UnreliableTimes unreliableTimes = UnreliableTimes.NONE;
 
@@ -56,7 +56,8 @@ final class LogState {
   private @Nullable Supplier<byte[]> pendingCapture;
 
   LogState() {
-    this(LogPosition.EMPTY_LOG, List.of(), Epoch.FIRST, 0, new SessionTable(new KeyTable()));
+    this(
+        LogPosition.EMPTY_LOG, List.of(), Epoch.FIRST, 0, new SessionTable(new IdempotencyTable()));
   }
 
   private LogState(
@@ -85,9 +86,9 @@ final class LogState {
     return epoch;
   }
 
-  /** Returns whether the log holds the fence of a dropped table. No epoch removes it. */
-  boolean isFenced() {
-    return fenced;
+  /** Returns whether the log holds the TABLE_DROPPED record. No epoch removes it. */
+  boolean isDropCommitted() {
+    return dropCommitted;
   }
 
   UnreliableTimes getUnreliableTimes() {
@@ -151,7 +152,7 @@ final class LogState {
     epoch.write(output);
     output.writeVarLong(sessionIndex);
     sessions.write(output);
-    output.writeBoolean(fenced);
+    output.writeBoolean(dropCommitted);
     unreliableTimes.write(output);
     writers.write(output);
     output.writeVarLong(epoch.commonEndOffset());
@@ -183,7 +184,8 @@ final class LogState {
   static LogState read(ByteReader input, KeyStore.BlockSource keyBlocks) {
     int version = readVersion(input);
     LogPosition position = LogPosition.read(input);
-    KeyTable keys = version >= 4 ? KeyTable.read(input, keyBlocks) : new KeyTable();
+    IdempotencyTable keys =
+        version >= 4 ? IdempotencyTable.read(input, keyBlocks) : new IdempotencyTable();
     var state =
         new LogState(
             position,
@@ -191,7 +193,7 @@ final class LogState {
             Epoch.read(input),
             input.readVarLong(),
             SessionTable.read(input, version, keys));
-    state.fenced = version >= 3 && input.readBoolean();
+    state.dropCommitted = version >= 3 && input.readBoolean();
     state.unreliableTimes = version >= 3 ? UnreliableTimes.read(input) : UnreliableTimes.NONE;
     state.writers = version >= 5 ? WriterTable.read(input) : new WriterTable();
     if (version >= 5) {
@@ -221,7 +223,7 @@ final class LogState {
     LogPosition unused = readPosition(input);
     var output = new ByteWriter();
     output.writeBytes(encoded, 0, input.getPosition());
-    KeyTable.includeBlocks(input, keyBlocks, output);
+    IdempotencyTable.includeBlocks(input, keyBlocks, output);
     output.writeBytes(encoded, input.getPosition(), input.getRemaining());
     return output.toByteArray();
   }
@@ -307,7 +309,8 @@ final class LogState {
 
   private Session continueSession(
       @Nullable Session session, long confirmedSequence, long firstSequence, long nowNanos) {
-    checkState(!fenced, "entry %s has a write after the fence", position.index());
+    checkState(
+        !dropCommitted, "entry %s has a write after the TABLE_DROPPED record", position.index());
     checkState(session != null, "entry %s continues an unknown session", position.index());
     sessions.touchSession(session, confirmedSequence, nowNanos);
     checkState(
@@ -323,7 +326,8 @@ final class LogState {
    * 2 lack the result: for a repetition, or with a confirmed sequence for an unknown outcome.
    */
   private void applyKey(long id, long stamp, long fingerprint, ByteReader input, long baseOffset) {
-    checkState(!fenced, "entry %s has a write after the fence", position.index());
+    checkState(
+        !dropCommitted, "entry %s has a write after the TABLE_DROPPED record", position.index());
     boolean isConfirmed = input.readVarLong() > 0;
     boolean isOriginal = input.readVarLong() == 0;
     KeyResult result;
@@ -412,7 +416,7 @@ final class LogState {
         case Entries.KEY_HORIZON -> sessions.getKeyAges().raiseHorizon(input.readVarLong());
         case Entries.KEY_AGE_RESTART -> sessions.restartKeyAges(nowNanos);
         case Entries.KEY_EXPIRY -> sessions.expireKeys(input.readVarLong(), input.readLong());
-        case Entries.FENCE -> fenced = true;
+        case Entries.TABLE_DROPPED -> dropCommitted = true;
         case Entries.WRITER_TOKEN -> writers.apply(WriterRecord.Token.read(input));
         case Entries.WRITER_CHANGES -> writers.apply(WriterRecord.Changes.read(input));
         case Entries.UNRELIABLE_TIMES -> unreliableTimes = UnreliableTimes.read(input);

@@ -9,12 +9,12 @@ import java.util.List;
 
 /** Proposes a leader's entries, and tells those who wait for one when it is applied. */
 final class Proposer {
-  /** Receives the runs of each entry, in order. */
-  interface RunListener {
-    void onApplied(List<PendingRun> runs);
+  /** Receives the request batches of each entry, in order. */
+  interface RequestBatchListener {
+    void onApplied(List<PendingRequestBatch> batches);
 
     /** The leader stepped down; the entry may still commit. */
-    void onAbandoned(PendingRun run);
+    void onAbandoned(PendingRequestBatch batch);
   }
 
   /** Waits for the next entry. */
@@ -26,13 +26,13 @@ final class Proposer {
   /** An entry is cut at this size, which keeps the pipeline to the followers full. */
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
 
-  private record Proposal(long index, List<PendingRun> runs, List<Waiter> waiters) {}
+  private record Proposal(long index, List<PendingRequestBatch> batches, List<Waiter> waiters) {}
 
   private final Replica replica;
   private final Timestamper timestamper;
   private final EntryBuilder entry;
   private final Overlay overlay;
-  private final RunListener listener;
+  private final RequestBatchListener listener;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
   private List<Waiter> unsealedWaiters = List.of();
   private boolean sealRequested;
@@ -42,7 +42,7 @@ final class Proposer {
       Timestamper timestamper,
       EntryBuilder entry,
       Overlay overlay,
-      RunListener listener) {
+      RequestBatchListener listener) {
     this.replica = replica;
     this.timestamper = timestamper;
     this.entry = entry;
@@ -75,15 +75,17 @@ final class Proposer {
     return entry.getLength() >= TARGET_ENTRY_BYTES;
   }
 
-  /** Proposes the entry, which holds the last results of {@code runs}, unless it has no purpose. */
-  void seal(List<PendingRun> runs) {
+  /**
+   * Proposes the entry, which holds the last results of {@code batches}, unless it has no purpose.
+   */
+  void seal(List<PendingRequestBatch> batches) {
     sealRequested = false;
-    if (entry.getLength() == 0 && runs.isEmpty() && unsealedWaiters.isEmpty()) {
+    if (entry.getLength() == 0 && batches.isEmpty() && unsealedWaiters.isEmpty()) {
       return;
     }
     byte[] payload = timestamper.sealEntry();
     overlay.relocate(payload);
-    proposals.addLast(new Proposal(replica.propose(payload), runs, unsealedWaiters));
+    proposals.addLast(new Proposal(replica.propose(payload), batches, unsealedWaiters));
     unsealedWaiters = List.of();
   }
 
@@ -95,7 +97,7 @@ final class Proposer {
         position.index(),
         proposal.index());
     overlay.removeApplied(position.endOffset());
-    listener.onApplied(proposal.runs());
+    listener.onApplied(proposal.batches());
     proposal.waiters().forEach(waiter -> waiter.onFinished(true));
   }
 
@@ -104,7 +106,7 @@ final class Proposer {
     unsealedWaiters = List.of();
     while (!proposals.isEmpty()) {
       Proposal proposal = proposals.removeFirst();
-      proposal.runs().forEach(listener::onAbandoned);
+      proposal.batches().forEach(listener::onAbandoned);
       proposal.waiters().forEach(waiter -> waiter.onFinished(false));
     }
   }

@@ -3,7 +3,7 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 
 /** The way back to the client that sent a request. */
 public interface Responder {
@@ -18,16 +18,19 @@ public interface Responder {
    */
   ByteWriter getResultFrame();
 
-  /** Frees the credit of a run that a bucket was given. Called once, with its last response. */
-  void finishRun(WriteRun run);
+  /**
+   * Frees the credit of a request batch that a bucket was given. Called once, with its last
+   * response.
+   */
+  void finishBatch(WriteRequestBatch batch);
 
-  /** Like {@link #finishRun}, for a lookup. */
+  /** Like {@link #finishBatch}, for a lookup. */
   void finishLookup(long groupId, int cost);
 
-  /** Refuses and finishes a run. */
-  default void refuseRun(WriteRun run, Refusal refusal, long detail, String message) {
-    Responses.writeWriteRefusal(getFrame(), run, refusal, detail, message);
-    finishRun(run);
+  /** Refuses and finishes a request batch. */
+  default void refuseBatch(WriteRequestBatch batch, Refusal refusal, long detail, String message) {
+    Responses.writeWriteRefusal(getFrame(), batch, refusal, detail, message);
+    finishBatch(batch);
   }
 
   /** Returns whether the client has too many unread responses to be sent a row now. */

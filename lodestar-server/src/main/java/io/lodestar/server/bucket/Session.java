@@ -23,7 +23,7 @@ final class Session {
 
   private final long id;
 
-  /** The greatest stamp of any of its runs. */
+  /** The greatest stamp of any of its request batches. */
   private long stamp;
 
   /** By this process's monotonic clock, so that a wall clock that jumps expires nothing. */

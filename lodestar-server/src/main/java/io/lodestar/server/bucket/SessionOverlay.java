@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
@@ -35,8 +35,8 @@ final class SessionOverlay {
 
   /** A session that this leader has served. It stays until the session expires. */
   static final class ActiveSession {
-    /** The admitted runs that are not answered. */
-    private int runCount;
+    /** The admitted request batches that are not answered. */
+    private int batchCount;
 
     /** Null until the entry that opens the session is applied. */
     private @Nullable Session committed;
@@ -80,61 +80,61 @@ final class SessionOverlay {
     return active == null ? 0 : active.nextSequence;
   }
 
-  /** Returns why {@code run} cannot be evaluated now, or null if it can. */
-  @Nullable RunRefusal check(WriteRun run, Schema schema, long nowMicros) {
-    long id = run.sessionId();
-    if (run.hasIdempotencyKey()) {
-      RunRefusal refusal = keys.isKnown(id) ? null : checkUnknownKey(run, nowMicros);
-      return refusal != null ? refusal : keys.check(run, schema);
+  /** Returns why {@code batch} cannot be evaluated now, or null if it can. */
+  @Nullable RequestRefusal check(WriteRequestBatch batch, Schema schema, long nowMicros) {
+    long id = batch.sessionId();
+    if (batch.hasIdempotencyKey()) {
+      RequestRefusal refusal = keys.isKnown(id) ? null : checkUnknownKey(batch, nowMicros);
+      return refusal != null ? refusal : keys.check(batch, schema);
     }
     if (!expiringIds.isEmpty() && expiringIds.contains(id)) {
-      return new RunRefusal(Refusal.NOT_READY, EXPIRY_MESSAGE);
+      return new RequestRefusal(Refusal.NOT_READY, EXPIRY_MESSAGE);
     }
     ActiveSession active = activeSessions.get(id);
     Session committed = active == null ? table.find(id) : null;
     if (active == null && committed == null) {
-      RunRefusal refusal = checkStamp(run, nowMicros);
+      RequestRefusal refusal = checkStamp(batch, nowMicros);
       if (refusal != null) {
         return refusal;
       }
       int limit = limits.get().maxSessionCount();
       if (table.getSessions().size() + openingCount >= limit) {
-        return new RunRefusal(
+        return new RequestRefusal(
             Refusal.OVERLOADED,
             "the bucket has reached its limit of %d sessions, which is %d or its share of memory.budget"
                 .formatted(limit, SessionLimits.MAX.maxSessionCount()));
       }
     } else {
       long firstStamp = active != null ? active.firstStamp : requireNonNull(committed).getStamp();
-      if (run.sessionStamp() > Math.max(firstStamp, nowMicros) + MAX_STAMP_LEAD_MICROS) {
-        return new RunRefusal(Refusal.SESSION_EXPIRED, getNewStamp(nowMicros), EXPIRY_MESSAGE);
+      if (batch.sessionStamp() > Math.max(firstStamp, nowMicros) + MAX_STAMP_LEAD_MICROS) {
+        return new RequestRefusal(Refusal.SESSION_EXPIRED, getNewStamp(nowMicros), EXPIRY_MESSAGE);
       }
     }
     long nextSequence =
         active != null ? active.nextSequence : committed != null ? committed.getNextSequence() : 0;
-    if (run.firstSequence() > Math.max(nextSequence, run.confirmedSequence())) {
-      return new RunRefusal(Refusal.SEQUENCE_GAP, "an earlier write of the session is missing");
+    if (batch.firstSequence() > Math.max(nextSequence, batch.confirmedSequence())) {
+      return new RequestRefusal(Refusal.SEQUENCE_GAP, "an earlier write of the session is missing");
     }
-    return checkWindow(run, nextSequence);
+    return checkWindow(batch, nextSequence);
   }
 
-  private @Nullable RunRefusal checkWindow(WriteRun run, long nextSequence) {
+  private @Nullable RequestRefusal checkWindow(WriteRequestBatch batch, long nextSequence) {
     int limit = Limits.MAX_UNCONFIRMED_WRITE_COUNT;
     long detail = 0;
     long maxWindowBytes = limits.get().maxWindowBytes();
-    if (run.getEndSequence() > nextSequence && table.getResultBytes() >= maxWindowBytes) {
-      limit = Limits.getProportionalWindow(run.confirmedSequence());
+    if (batch.getEndSequence() > nextSequence && table.getResultBytes() >= maxWindowBytes) {
+      limit = Limits.getProportionalWindow(batch.confirmedSequence());
       detail = Refusal.PROPORTIONAL_WINDOW_DETAIL;
-      Session session = table.find(run.sessionId());
+      Session session = table.find(batch.sessionId());
       if (table.getResultBytes() >= 2 * maxWindowBytes
           || (session != null && session.hasMessagesLargerThan(limit))) {
         limit = Limits.SMALL_WINDOW_WRITE_COUNT;
         detail = Refusal.SMALL_WINDOW_DETAIL;
       }
     }
-    long unconfirmedCount = run.getEndSequence() - run.confirmedSequence();
+    long unconfirmedCount = batch.getEndSequence() - batch.confirmedSequence();
     return unconfirmedCount > limit
-        ? new RunRefusal(
+        ? new RequestRefusal(
             Refusal.OVERLOADED,
             detail,
             "the session has %d unconfirmed writes; the limit is %d while the bucket's results take %d bytes"
@@ -156,75 +156,85 @@ final class SessionOverlay {
   }
 
   /**
-   * Admits a run that passed {@link #check}, until {@link #answerRun}. An idempotency key gets a
-   * session that is not stored, whose next sequence is 1 if the write must not be evaluated.
+   * Admits a request batch that passed {@link #check}, until {@link #answerBatch}. An idempotency
+   * key gets a session that is not stored, whose next sequence is 1 if the write must not be
+   * evaluated.
    */
-  ActiveSession admit(WriteRun run, EntryBuilder entry) {
-    if (run.hasIdempotencyKey()) {
+  ActiveSession admit(WriteRequestBatch batch, EntryBuilder entry) {
+    if (batch.hasIdempotencyKey()) {
       var key = new ActiveSession();
       key.nextSequence =
-          keys.admit(run, mayLackSessions || keys.getExpiry().mayHaveExpired(run), entry) ? 0 : 1;
+          keys.admit(batch, mayLackSessions || keys.getExpiry().mayHaveExpired(batch), entry)
+              ? 0
+              : 1;
       return key;
     }
-    ActiveSession active = activeSessions.get(run.sessionId());
+    ActiveSession active = activeSessions.get(batch.sessionId());
     if (active == null) {
       active = new ActiveSession();
-      active.committed = table.find(run.sessionId());
+      active.committed = table.find(batch.sessionId());
       if (active.committed == null) {
         openingCount++;
-        active.firstStamp = run.sessionStamp();
+        active.firstStamp = batch.sessionStamp();
       } else {
         active.nextSequence = active.committed.getNextSequence();
         active.firstStamp = active.committed.getStamp();
       }
-      activeSessions.put(run.sessionId(), active);
+      activeSessions.put(batch.sessionId(), active);
     }
-    active.runCount++;
-    active.nextSequence = Math.max(active.nextSequence, run.confirmedSequence());
+    active.batchCount++;
+    active.nextSequence = Math.max(active.nextSequence, batch.confirmedSequence());
     return active;
   }
 
-  /** Logs the record that the next results of an admitted run follow. */
-  void startResults(WriteRun run, ActiveSession active, EntryBuilder entry) {
+  /** Logs the record that the next results of an admitted request batch follow. */
+  void startResults(WriteRequestBatch batch, ActiveSession active, EntryBuilder entry) {
     entry.setOmitsMessages(
-        !run.hasIdempotencyKey() && table.getResultBytes() >= limits.get().maxMessageBytes());
-    if (run.hasIdempotencyKey()) {
+        !batch.hasIdempotencyKey() && table.getResultBytes() >= limits.get().maxMessageBytes());
+    if (batch.hasIdempotencyKey()) {
       keys.recordUse();
     }
-    if (active.committed != null && run.sessionStamp() <= active.committed.getStamp()) {
-      entry.continueSession(run, active.nextSequence);
-    } else if (!run.hasIdempotencyKey() || active.nextSequence == 0) {
-      entry.startSession(run, active.nextSequence);
+    if (active.committed != null && batch.sessionStamp() <= active.committed.getStamp()) {
+      entry.continueSession(batch, active.nextSequence);
+    } else if (!batch.hasIdempotencyKey() || active.nextSequence == 0) {
+      entry.startSession(batch, active.nextSequence);
     }
   }
 
-  /** Writes the committed results of an admitted run whose entries are applied, and releases it. */
-  void answerRun(WriteRun run, ActiveSession active, Responder responder) {
-    if (run.hasIdempotencyKey()) {
-      keys.answerRun(run, responder);
+  /**
+   * Writes the committed results of an admitted request batch whose entries are applied, and
+   * releases it.
+   */
+  void answerBatch(WriteRequestBatch batch, ActiveSession active, Responder responder) {
+    if (batch.hasIdempotencyKey()) {
+      keys.answerBatch(batch, responder);
       return;
     }
-    checkState(active.runCount > 0, "session=%s has runCount=%s", run.sessionId(), active.runCount);
-    active.runCount--;
+    checkState(
+        active.batchCount > 0,
+        "session=%s has batchCount=%s",
+        batch.sessionId(),
+        active.batchCount);
+    active.batchCount--;
     Session committed = active.committed;
     if (committed == null) {
-      committed = requireNonNull(table.find(run.sessionId()));
+      committed = requireNonNull(table.find(batch.sessionId()));
       active.committed = committed;
       openingCount--;
     }
     checkState(
-        run.getEndSequence() <= committed.getNextSequence(),
-        "a run ends at sequence=%s, but its committed results at %s",
-        run.getEndSequence(),
+        batch.getEndSequence() <= committed.getNextSequence(),
+        "a request batch ends at sequence=%s, but its committed results at %s",
+        batch.getEndSequence(),
         committed.getNextSequence());
-    for (long answered = Math.max(run.firstSequence(), committed.getConfirmedSequence());
-        answered < run.getEndSequence();
+    for (long answered = Math.max(batch.firstSequence(), committed.getConfirmedSequence());
+        answered < batch.getEndSequence();
         answered++) {
       WriteStatus status = committed.getStatus(answered);
       String error = committed.getError(answered);
       Responses.writeWriteResult(
           responder.getResultFrame(),
-          run.tag(),
+          batch.tag(),
           answered,
           status,
           committed.getOffset(answered),
@@ -264,32 +274,33 @@ final class SessionOverlay {
 
   private boolean tryExpire(long id) {
     ActiveSession active = activeSessions.get(id);
-    if (expiringIds.size() == MAX_EXPIRY_COUNT || (active != null && active.runCount > 0)) {
+    if (expiringIds.size() == MAX_EXPIRY_COUNT || (active != null && active.batchCount > 0)) {
       return false;
     }
     activeSessions.remove(id);
     return expiringIds.add(id);
   }
 
-  private @Nullable RunRefusal checkUnknownKey(WriteRun run, long nowMicros) {
-    if (run.ageMillis() == WriteRun.REPETITION_ONLY_AGE) {
-      return new RunRefusal(Refusal.INVALID, "the idempotency key has no stored result");
+  private @Nullable RequestRefusal checkUnknownKey(WriteRequestBatch batch, long nowMicros) {
+    if (batch.ageMillis() == WriteRequestBatch.REPETITION_ONLY_AGE) {
+      return new RequestRefusal(Refusal.INVALID, "the idempotency key has no stored result");
     }
-    RunRefusal refusal = keys.getExpiry().checkTransitTime(run);
+    RequestRefusal refusal = keys.getExpiry().checkTransitTime(batch);
     // The write of an old call is not evaluated, and its key must be logged whatever the floor.
     return refusal != null
-            || (keys.getExpiry().mayHaveExpired(run) && run.sessionStamp() <= table.getStampFloor())
+            || (keys.getExpiry().mayHaveExpired(batch)
+                && batch.sessionStamp() <= table.getStampFloor())
         ? refusal
-        : checkStamp(run, nowMicros);
+        : checkStamp(batch, nowMicros);
   }
 
-  private @Nullable RunRefusal checkStamp(WriteRun run, long nowMicros) {
+  private @Nullable RequestRefusal checkStamp(WriteRequestBatch batch, long nowMicros) {
     // A lost session can have any stamp, since its client's clock may be ahead.
-    long maxLeadMicros = mayLackSessions && !run.hasIdempotencyKey() ? 0 : MAX_STAMP_LEAD_MICROS;
+    long maxLeadMicros = mayLackSessions && !batch.hasIdempotencyKey() ? 0 : MAX_STAMP_LEAD_MICROS;
     long newStamp = getNewStamp(nowMicros);
-    return run.sessionStamp() <= table.getStampFloor()
-            || run.sessionStamp() > newStamp + maxLeadMicros
-        ? new RunRefusal(Refusal.SESSION_EXPIRED, newStamp, EXPIRY_MESSAGE)
+    return batch.sessionStamp() <= table.getStampFloor()
+            || batch.sessionStamp() > newStamp + maxLeadMicros
+        ? new RequestRefusal(Refusal.SESSION_EXPIRED, newStamp, EXPIRY_MESSAGE)
         : null;
   }
 }

@@ -27,7 +27,7 @@ final class SessionTable {
   private final @Nullable Session[] recentSessions = new Session[RECENT_SLOT_COUNT];
 
   private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>(4, 0.5f);
-  private final KeyTable keys;
+  private final IdempotencyTable keys;
   private KeyAges keyAges = new KeyAges(Long.MIN_VALUE);
   private boolean keysChanged = true;
 
@@ -55,7 +55,7 @@ final class SessionTable {
   @SuppressWarnings("unused")
   private long prefetchSum;
 
-  SessionTable(KeyTable keys) {
+  SessionTable(IdempotencyTable keys) {
     this.keys = keys;
   }
 
@@ -86,7 +86,7 @@ final class SessionTable {
     return resultBytes;
   }
 
-  KeyTable getKeys() {
+  IdempotencyTable getKeys() {
     return keys;
   }
 
@@ -226,7 +226,7 @@ final class SessionTable {
     mayLackSessions = true;
   }
 
-  /** Writes everything but the {@link KeyTable}. */
+  /** Writes everything but the {@link IdempotencyTable}. */
   void write(ByteWriter output) {
     output.writeLong(stampFloor);
     output.writeVarLong(committedIndex);
@@ -239,7 +239,7 @@ final class SessionTable {
     }
   }
 
-  static SessionTable read(ByteReader input, int stateVersion, KeyTable keys) {
+  static SessionTable read(ByteReader input, int stateVersion, IdempotencyTable keys) {
     var table = new SessionTable(keys);
     table.stampFloor = input.readLong();
     if (stateVersion > 2) {

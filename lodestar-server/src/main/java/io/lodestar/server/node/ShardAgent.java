@@ -128,7 +128,7 @@ final class ShardAgent {
   }
 
   private static DropPhase getDropPhase(Bucket bucket) {
-    if (!bucket.isFenced()) {
+    if (!bucket.isDropCommitted()) {
       return bucket.isDropped() ? DropPhase.MARKED : DropPhase.NONE;
     }
     return bucket.getChangelog().getTieredOffset() < bucket.getEndOffset()

@@ -4,7 +4,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.RequestKind;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
@@ -32,7 +32,7 @@ final class ClientEndpoint implements Responder {
       CreditPool writePool,
       CreditPool lookupPool,
       WriteScheduler scheduler,
-      BiConsumer<ClientEndpoint, List<WriteRun>> evaluator) {
+      BiConsumer<ClientEndpoint, List<WriteRequestBatch>> evaluator) {
     this.writePool = writePool;
     this.lookupPool = lookupPool;
 
@@ -41,7 +41,7 @@ final class ClientEndpoint implements Responder {
         new ResponseBuffer(loop, host, connection, responseMemory, this::writeAnnouncements);
     writeCredit = writePool.openAccount(responses::requestFlush);
     lookupCredit = lookupPool.openAccount(responses::requestFlush);
-    writes = scheduler.openSource(runs -> evaluator.accept(this, runs));
+    writes = scheduler.openSource(batches -> evaluator.accept(this, batches));
   }
 
   Caller getCaller() {
@@ -67,13 +67,13 @@ final class ClientEndpoint implements Responder {
     return getAccount(kind).describeLimit();
   }
 
-  /** Queues runs that have been charged for their evaluation. */
-  void scheduleRuns(List<WriteRun> runs) {
+  /** Queues request batches that have been charged for their evaluation. */
+  void scheduleBatches(List<WriteRequestBatch> batches) {
     int cost = 0;
-    for (WriteRun run : runs) {
-      cost += run.getCost();
+    for (WriteRequestBatch batch : batches) {
+      cost += batch.getCost();
     }
-    writes.addFrame(runs, cost);
+    writes.addFrame(batches, cost);
   }
 
   void onWritable() {
@@ -97,9 +97,9 @@ final class ClientEndpoint implements Responder {
   }
 
   @Override
-  public void finishRun(WriteRun run) {
-    writePool.release(run.groupId(), run.getCost());
-    writes.finishRun(run);
+  public void finishBatch(WriteRequestBatch batch) {
+    writePool.release(batch.groupId(), batch.getCost());
+    writes.finishBatch(batch);
   }
 
   @Override

@@ -11,7 +11,7 @@ import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Column;
@@ -86,31 +86,31 @@ final class RequestDispatcher {
         writeCredit,
         lookupCredit,
         scheduler,
-        this::submitRuns);
+        this::submitBatches);
   }
 
   void dispatchWrites(ClientEndpoint client, byte[] frame) {
     // The whole frame is decoded first, so a malformed one has no effect.
-    List<WriteRun> runs = new ArrayList<>();
+    List<WriteRequestBatch> batches = new ArrayList<>();
     input.wrap(frame, 1, frame.length - 1);
     while (input.hasRemaining()) {
-      runs.add(WriteRun.read(input, client.getCaller()));
+      batches.add(WriteRequestBatch.read(input, client.getCaller()));
     }
     input.clear();
-    runs.removeIf(run -> !chargeOrRefuse(client, run));
-    if (!runs.isEmpty()) {
-      client.scheduleRuns(runs);
+    batches.removeIf(batch -> !chargeOrRefuse(client, batch));
+    if (!batches.isEmpty()) {
+      client.scheduleBatches(batches);
     }
   }
 
-  private boolean chargeOrRefuse(ClientEndpoint client, WriteRun run) {
-    if (client.tryCharge(RequestKind.WRITE, run.groupId(), run.getCost())) {
+  private boolean chargeOrRefuse(ClientEndpoint client, WriteRequestBatch batch) {
+    if (client.tryCharge(RequestKind.WRITE, batch.groupId(), batch.getCost())) {
       return true;
     }
     overloadRefusalCount++;
     Responses.writeWriteRefusal(
         client.getFrame(),
-        run,
+        batch,
         Refusal.OVERLOADED,
         0,
         client.describeCreditLimit(RequestKind.WRITE));
@@ -121,30 +121,30 @@ final class RequestDispatcher {
     return wal.isFull() || memorySampler.getLogIndexes().isFull();
   }
 
-  private void submitRuns(ClientEndpoint client, List<WriteRun> runs) {
+  private void submitBatches(ClientEndpoint client, List<WriteRequestBatch> batches) {
     Caller caller = client.getCaller();
     boolean isWalFull = wal.isFull();
-    for (WriteRun run : runs) {
-      Bucket bucket = buckets.apply(run.groupId());
+    for (WriteRequestBatch batch : batches) {
+      Bucket bucket = buckets.apply(batch.groupId());
       if (bucket == null) {
-        client.refuseRun(run, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
+        client.refuseBatch(batch, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
       } else if (!caller.hasPermission(Permission.WRITE, bucket.getTable().name())) {
-        client.refuseRun(
-            run,
+        client.refuseBatch(
+            batch,
             Refusal.PERMISSION_DENIED,
             0,
             caller.formatDenial(Permission.WRITE, bucket.getTable().name()));
       } else if (bucket.isElecting()) {
-        bucket.runAfterElection(() -> submitRuns(client, List.of(run)));
+        bucket.runAfterElection(() -> submitBatches(client, List.of(batch)));
       } else if (isWalFull && bucket.isLeader()) {
         overloadRefusalCount++;
-        bucket.renewKey(run);
-        client.refuseRun(run, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
+        bucket.renewKey(batch);
+        client.refuseBatch(batch, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
       } else if (memorySampler.getLogIndexes().isFull() && bucket.isLeader()) {
         overloadRefusalCount++;
-        bucket.renewKey(run);
-        client.refuseRun(
-            run,
+        bucket.renewKey(batch);
+        client.refuseBatch(
+            batch,
             Refusal.OVERLOADED,
             0,
             "the write-ahead log has more entries than memory.budget can index: the index takes %d of at most %d bytes"
@@ -152,7 +152,7 @@ final class RequestDispatcher {
                     memorySampler.getLogIndexes().getUsedBytes(),
                     memorySampler.getLogIndexes().getLimitBytes()));
       } else {
-        bucket.submitWrites(client, run);
+        bucket.submitWrites(client, batch);
       }
     }
   }

@@ -2,7 +2,7 @@ package io.lodestar.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.replication.SliceScheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -45,12 +45,13 @@ final class WriteScheduler {
   /** A bucket without a result for one to two intervals is stalled, and leaves the window. */
   private static final long STALL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private record Frame(Source source, List<WriteRun> runs, int cost, long arrivalNanos) {}
+  private record Frame(
+      Source source, List<WriteRequestBatch> batches, int cost, long arrivalNanos) {}
 
   /** The frames of one connection, in the order of their arrival. */
   final class Source extends FairQueue.Flow {
     private final ArrayDeque<Frame> frames = new ArrayDeque<>(2);
-    private final Consumer<List<WriteRun>> evaluator;
+    private final Consumer<List<WriteRequestBatch>> evaluator;
 
     private long unansweredBytes;
     private long unansweredPriorityBytes;
@@ -59,12 +60,12 @@ final class WriteScheduler {
     /** When the frames so far would have been sent at a light connection's highest rate. */
     private long rateDebtEndNanos = loop.getNanoTime();
 
-    private Source(Consumer<List<WriteRun>> evaluator) {
+    private Source(Consumer<List<WriteRequestBatch>> evaluator) {
       this.evaluator = evaluator;
     }
 
-    /** Each of {@code runs} must reach {@link #finishRun} after its evaluation has begun. */
-    void addFrame(List<WriteRun> runs, int cost) {
+    /** Each of {@code batches} must reach {@link #finishBatch} after its evaluation has begun. */
+    void addFrame(List<WriteRequestBatch> batches, int cost) {
       long nowNanos = loop.getNanoTime();
       long debtNanos = Math.max(0, rateDebtEndNanos - nowNanos) + cost * LIGHT_NANOS_PER_BYTE;
       rateDebtEndNanos = nowNanos + Math.min(debtNanos, MAX_RATE_DEBT_NANOS);
@@ -74,7 +75,7 @@ final class WriteScheduler {
       if (isLight) {
         window.recordLightFrame(windowUsedBytes, nowNanos);
       }
-      var frame = new Frame(this, runs, cost, nowNanos);
+      var frame = new Frame(this, batches, cost, nowNanos);
       if (isLight && frames.isEmpty() && priorityBytes + cost <= MAX_PRIORITY_BYTES) {
         unansweredPriorityBytes += cost;
         priorityBytes += cost;
@@ -93,16 +94,16 @@ final class WriteScheduler {
       return queueingNanos;
     }
 
-    void finishRun(WriteRun run) {
-      unansweredBytes -= run.getCost();
-      long releasedBytes = Math.min(run.getCost(), unansweredPriorityBytes);
+    void finishBatch(WriteRequestBatch batch) {
+      unansweredBytes -= batch.getCost();
+      long releasedBytes = Math.min(batch.getCost(), unansweredPriorityBytes);
       unansweredPriorityBytes -= releasedBytes;
       priorityBytes -= releasedBytes;
-      releaseWindow(run);
+      releaseWindow(batch);
     }
   }
 
-  /** The runs of one bucket that are between evaluation and result. */
+  /** The request batches of one bucket that are between evaluation and result. */
   private static final class BucketLoad {
     long byteCount;
     boolean progressed = true;
@@ -128,10 +129,10 @@ final class WriteScheduler {
   /** The sum of the buckets' shares. */
   private long windowUsedBytes;
 
-  /** The one run whose latency is being measured for {@link #window}. */
-  private @Nullable WriteRun timedRun;
+  /** The one request batch whose latency is being measured for {@link #window}. */
+  private @Nullable WriteRequestBatch timedBatch;
 
-  private long timedRunStartNanos;
+  private long timedBatchStartNanos;
 
   /** The source whose turn continues with its next frame. It is not in {@link #sources}. */
   private @Nullable Source currentSource;
@@ -151,18 +152,18 @@ final class WriteScheduler {
     task = slices.newTask(this::evaluateNextFrame);
   }
 
-  Source openSource(Consumer<List<WriteRun>> evaluator) {
+  Source openSource(Consumer<List<WriteRequestBatch>> evaluator) {
     return new Source(evaluator);
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void releaseWindow(WriteRun run) {
-    if (run == timedRun) {
+  private void releaseWindow(WriteRequestBatch batch) {
+    if (batch == timedBatch) {
       recordLatency();
     }
-    BucketLoad load = requireNonNull(loads.get(run.groupId()));
+    BucketLoad load = requireNonNull(loads.get(batch.groupId()));
     windowUsedBytes -= load.getShareBytes();
-    load.byteCount -= run.getCost();
+    load.byteCount -= batch.getCost();
     load.progressed = true;
     load.stalled = false;
     windowUsedBytes += load.getShareBytes();
@@ -172,9 +173,9 @@ final class WriteScheduler {
   }
 
   private void recordLatency() {
-    timedRun = null;
+    timedBatch = null;
     long nowNanos = loop.getNanoTime();
-    window.recordLatency(nowNanos - timedRunStartNanos, nowNanos);
+    window.recordLatency(nowNanos - timedBatchStartNanos, nowNanos);
   }
 
   private boolean canEvaluate() {
@@ -192,18 +193,18 @@ final class WriteScheduler {
     Frame frame = priorityFrames.isEmpty() ? removeQueuedFrame() : priorityFrames.removeFirst();
     long nowNanos = loop.getNanoTime();
     frame.source().queueingNanos = nowNanos - frame.arrivalNanos();
-    if (timedRun == null) {
-      timedRun = frame.runs().getFirst();
-      timedRunStartNanos = nowNanos;
+    if (timedBatch == null) {
+      timedBatch = frame.batches().getFirst();
+      timedBatchStartNanos = nowNanos;
     }
-    for (WriteRun run : frame.runs()) {
-      BucketLoad load = loads.computeIfAbsent(run.groupId(), _ -> new BucketLoad());
+    for (WriteRequestBatch batch : frame.batches()) {
+      BucketLoad load = loads.computeIfAbsent(batch.groupId(), _ -> new BucketLoad());
       windowUsedBytes -= load.getShareBytes();
       load.progressed |= load.byteCount == 0;
-      load.byteCount += run.getCost();
+      load.byteCount += batch.getCost();
       windowUsedBytes += load.getShareBytes();
     }
-    frame.source().evaluator.accept(frame.runs());
+    frame.source().evaluator.accept(frame.batches());
     return canEvaluate();
   }
 
@@ -234,7 +235,7 @@ final class WriteScheduler {
 
   private void checkStalls() {
     stallCheckScheduled = false;
-    if (timedRun != null && loop.getNanoTime() - timedRunStartNanos >= STALL_INTERVAL_NANOS) {
+    if (timedBatch != null && loop.getNanoTime() - timedBatchStartNanos >= STALL_INTERVAL_NANOS) {
       recordLatency();
     }
     loads.values().removeIf(load -> load.byteCount == 0 && !load.progressed);

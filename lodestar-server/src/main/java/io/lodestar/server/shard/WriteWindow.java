@@ -51,7 +51,7 @@ final class WriteWindow {
     }
   }
 
-  /** Reports the time from the evaluation of one run to its result. */
+  /** Reports the time from the evaluation of one request batch to its result. */
   void recordLatency(long latencyNanos, long nowNanos) {
     narrowed &= nowNanos - lastLightFrameNanos <= NARROW_DURATION_NANOS;
     if (!narrowed) {

@@ -52,7 +52,7 @@ final class FileJob {
   /** The suffix of {@link #inputs} whose first read has not started. */
   private final ArrayDeque<Input> unreadInputs;
 
-  private final ArrayDeque<CompletableFuture<ChangeRun>> firstReads = new ArrayDeque<>();
+  private final ArrayDeque<CompletableFuture<ChangeRange>> firstReads = new ArrayDeque<>();
   private final List<Input> written = new ArrayList<>();
   private final List<Backlog> remaining = new ArrayList<>();
   private final SortedMap<Integer, LogSummary> logs = new TreeMap<>();
@@ -164,21 +164,21 @@ final class FileJob {
     return Math.min(input.backlog().estimatedBytes(), ShardTiering.WAL_READ_BYTES);
   }
 
-  private CompletableFuture<ChangeRun> readChanges(Backlog backlog, long offset) {
-    var read = new CompletableFuture<ChangeRun>();
+  private CompletableFuture<ChangeRange> readChanges(Backlog backlog, long offset) {
+    var read = new CompletableFuture<ChangeRange>();
     backlog.shard().readChanges(backlog, getSchema(), offset, read::complete);
     return read;
   }
 
-  private void appendWhenRead(CompletableFuture<ChangeRun> read) {
-    read.thenAccept(run -> context.executor().execute(() -> runStep(() -> appendRun(run))));
+  private void appendWhenRead(CompletableFuture<ChangeRange> read) {
+    read.thenAccept(range -> context.executor().execute(() -> runStep(() -> appendRange(range))));
   }
 
-  private void appendRun(ChangeRun run) throws IOException {
+  private void appendRange(ChangeRange range) throws IOException {
     long nextOffset =
-        switch (run) {
-          case ChangeRun.Batches(List<ChangeBatch> batches) -> appendBatches(batches);
-          case ChangeRun.Encoded encoded -> appendEncoded(encoded);
+        switch (range) {
+          case ChangeRange.Batches(List<ChangeBatch> batches) -> appendBatches(batches);
+          case ChangeRange.Encoded encoded -> appendEncoded(encoded);
         };
     if (nextOffset >= inputs.element().backlog().endOffset()) {
       inputs.remove();
@@ -206,12 +206,13 @@ final class FileJob {
     return batches.isEmpty() ? BUCKET_ENDED : batches.getLast().getEndOffset();
   }
 
-  private long appendEncoded(ChangeRun.Encoded run) throws IOException {
-    if (!admitChanges(run.changes().getMinTimestampMicros(), run.inputBytes(), run.logChecksum())) {
+  private long appendEncoded(ChangeRange.Encoded range) throws IOException {
+    if (!admitChanges(
+        range.changes().getMinTimestampMicros(), range.inputBytes(), range.logChecksum())) {
       return BUCKET_ENDED;
     }
-    requireNonNull(writer).append(run.changes());
-    return run.changes().getEndOffset();
+    requireNonNull(writer).append(range.changes());
+    return range.changes().getEndOffset();
   }
 
   /** Accounts for changes of the current bucket, or returns false if they need another file. */

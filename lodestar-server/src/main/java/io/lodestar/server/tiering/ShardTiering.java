@@ -209,17 +209,18 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
    * callback} on the shard's loop, with no batch if the replica is gone or its log is not known to
    * continue history.
    */
-  void readChanges(Backlog backlog, Schema schema, long fromOffset, Consumer<ChangeRun> callback) {
+  void readChanges(
+      Backlog backlog, Schema schema, long fromOffset, Consumer<ChangeRange> callback) {
     loop.execute(
         () -> {
           long groupId = backlog.groupId();
           Changelog changelog = changelogs.get(groupId);
           if (changelog == null || !changelog.getHistoryGuard().continuesHistory()) {
-            callback.accept(new ChangeRun.Batches(List.of()));
+            callback.accept(new ChangeRange.Batches(List.of()));
             return;
           }
           int epoch = changelog.getEpoch().number();
-          ChangeRun buffered =
+          ChangeRange buffered =
               buffer.takeChanges(groupId, epoch, schema, fromOffset, backlog.endOffset());
           if (buffered != null) {
             callback.accept(buffered);
@@ -231,7 +232,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
               WAL_READ_BYTES,
               batches ->
                   callback.accept(
-                      new ChangeRun.Batches(
+                      new ChangeRange.Batches(
                           batches.stream()
                               .takeWhile(batch -> batch.baseOffset() < bufferStartOffset)
                               .toList())));

@@ -89,7 +89,7 @@ final class TieringBuffer {
    *
    * @param endOffset the limit for changes that are not encoded, which {@code schema} may not fit
    */
-  @Nullable ChangeRun takeChanges(
+  @Nullable ChangeRange takeChanges(
       long groupId, int epoch, Schema schema, long offset, long endOffset) {
     ArrayDeque<Page> pages = getPages(groupId, epoch);
     while (!pages.isEmpty() && pages.element().getStartOffset() <= offset) {
@@ -99,7 +99,7 @@ final class TieringBuffer {
       releasePage(page);
       if (encoded != null) {
         if (page.getStartOffset() == offset && encoded.getSchema().equals(schema)) {
-          return new ChangeRun.Encoded(encoded, page.getInputBytes(), page.getLogChecksum());
+          return new ChangeRange.Encoded(encoded, page.getInputBytes(), page.getLogChecksum());
         }
       } else if (page.getEndOffset() > offset) {
         return splitBatches(pages, page, batches, offset, endOffset);
@@ -136,7 +136,7 @@ final class TieringBuffer {
   }
 
   /** Returns the batches of {@code [offset, endOffset)}, and puts the later ones back. */
-  private ChangeRun splitBatches(
+  private ChangeRange splitBatches(
       ArrayDeque<Page> pages, Page page, List<ChangeBatch> batches, long offset, long endOffset) {
     List<ChangeBatch> taken = new ArrayList<>(batches.size());
     Page rest = null;
@@ -158,7 +158,7 @@ final class TieringBuffer {
       memory.acquire(rest.getRetainedBytes());
       pages.addFirst(rest);
     }
-    return new ChangeRun.Batches(taken);
+    return new ChangeRange.Batches(taken);
   }
 
   private void acceptEncodedPage(Page page, EncodedChanges changes) {

@@ -7,7 +7,7 @@ import io.lodestar.core.bytes.RetainedArrays;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.protocol.OperationWriter;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.ComparisonParser;
 import io.lodestar.core.row.Condition;
@@ -259,7 +259,7 @@ class EvaluatorTest {
 
   private void evaluate(byte[] write) {
     entry.startSession(
-        new WriteRun(0, 0, 0, 1, 1, 0, 0, 0, 0, 0, sequence, 1, write, 0, 0), sequence++);
+        new WriteRequestBatch(0, 0, 0, 1, 1, 0, 0, 0, 0, 0, sequence, 1, write, 0, 0), sequence++);
     boolean evaluated = false;
     while (!evaluated) {
       evaluated =

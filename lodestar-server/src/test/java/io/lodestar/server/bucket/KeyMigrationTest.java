@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,9 +37,11 @@ class KeyMigrationTest {
     LogState state = readOldState(2);
     var entry = new EntryBuilder(state.getPosition());
     entry.startSession(
-        new WriteRun(0, 0, 0, 2, STAMP, FINGERPRINT, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0), 1);
+        new WriteRequestBatch(0, 0, 0, 2, STAMP, FINGERPRINT, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0),
+        1);
     entry.startSession(
-        new WriteRun(0, 0, 0, 4, STAMP, FINGERPRINT, 0, 0, 0, 1, 0, 1, new byte[0], 0, 0), 1);
+        new WriteRequestBatch(0, 0, 0, 4, STAMP, FINGERPRINT, 0, 0, 0, 1, 0, 1, new byte[0], 0, 0),
+        1);
     entry.addExpiry(3);
     entry.addExpiry(5);
     byte[] payload = entry.seal(1);
@@ -48,7 +50,7 @@ class KeyMigrationTest {
     assertThat(state.apply(10, payload, 0)).isTrue();
     state.getSessions().expireKeys(9, STAMP);
 
-    KeyTable keys = state.getSessions().getKeys();
+    IdempotencyTable keys = state.getSessions().getKeys();
     assertThat(keys.find(2).offset()).isEqualTo(11);
     assertThat(keys.find(3)).isNull();
     assertThat(keys.find(4)).isEqualTo(KeyResult.ofUnknownOutcome(4, FINGERPRINT));

@@ -10,7 +10,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.schema.Schema;
@@ -46,8 +46,8 @@ class PrefetchTest {
   /** Read one at a time, such keys starved a bucket during a bulk load. */
   @Test
   void keysThatNeedReadOnlyAfterTheirPrefetchAreReadTogether() {
-    submitRun(0);
-    submitRun(RUN_LENGTH);
+    submitBatch(0);
+    submitBatch(RUN_LENGTH);
     assertThat(pendingReads).hasSize(1);
 
     isFlushed = true;
@@ -98,8 +98,8 @@ class PrefetchTest {
     return Defaults.defaultValue(method.getReturnType());
   }
 
-  /** Submits a run of upserts whose ids equal their sequence numbers. */
-  private void submitRun(int firstId) {
+  /** Submits a request batch of upserts whose ids equal their sequence numbers. */
+  private void submitBatch(int firstId) {
     var frame = new ByteWriter();
     for (int id = firstId; id < firstId + RUN_LENGTH; id++) {
       var row = new RowBuilder(SCHEMA);
@@ -111,7 +111,7 @@ class PrefetchTest {
     byte[] array = frame.toByteArray();
     leader.submit(
         createStub(Responder.class),
-        new WriteRun(
+        new WriteRequestBatch(
             0,
             TABLE.getGroupId(0),
             1,

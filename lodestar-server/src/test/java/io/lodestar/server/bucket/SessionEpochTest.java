@@ -10,7 +10,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteFingerprints;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
@@ -82,11 +82,11 @@ class SessionEpochTest {
     long laterMicros = 3 * NOW_MICROS;
     assertThat(
             sessions
-                .check(newRun(1, 2 * NOW_MICROS, WriteFingerprints.NONE), SCHEMA, laterMicros)
+                .check(newBatch(1, 2 * NOW_MICROS, WriteFingerprints.NONE), SCHEMA, laterMicros)
                 .refusal())
         .isEqualTo(Refusal.SESSION_EXPIRED);
     long newStamp = sessions.getNewStamp(laterMicros);
-    assertThat(sessions.check(newRun(2, newStamp, WriteFingerprints.NONE), SCHEMA, laterMicros))
+    assertThat(sessions.check(newBatch(2, newStamp, WriteFingerprints.NONE), SCHEMA, laterMicros))
         .isNull();
   }
 
@@ -107,7 +107,8 @@ class SessionEpochTest {
     commitKey(2);
     var entry = new EntryBuilder(state.getPosition());
     var sessions = createOverlay();
-    assertThat(sessions.admit(newRun(2, NOW_MICROS, FINGERPRINT), entry).nextSequence).isEqualTo(1);
+    assertThat(sessions.admit(newBatch(2, NOW_MICROS, FINGERPRINT), entry).nextSequence)
+        .isEqualTo(1);
     apply(entry.seal(NOW_MICROS));
     commitKey(3);
     apply(sealEpoch(40, false));
@@ -115,17 +116,17 @@ class SessionEpochTest {
   }
 
   @Test
-  void fullKeyTableRefusesOnlyNewKeysAndEvictsNone() {
+  void fullIdempotencyTableRefusesOnlyNewKeysAndEvictsNone() {
     var sessions = createOverlay();
     int keyCount = 0;
-    while (sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS) == null) {
+    while (sessions.check(newBatch(-1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS) == null) {
       commitKey(++keyCount);
     }
     assertThat(keyCount).isGreaterThan(1_100_000);
-    assertThat(sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS).refusal())
+    assertThat(sessions.check(newBatch(-1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS).refusal())
         .isEqualTo(Refusal.OVERLOADED);
-    assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS)).isNull();
-    assertThat(sessions.check(newRun(-1, NOW_MICROS, WriteFingerprints.NONE), SCHEMA, NOW_MICROS))
+    assertThat(sessions.check(newBatch(1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS)).isNull();
+    assertThat(sessions.check(newBatch(-1, NOW_MICROS, WriteFingerprints.NONE), SCHEMA, NOW_MICROS))
         .isNull();
     assertThat(LongStream.rangeClosed(1, keyCount).filter(key -> findKey(key).offset() != key - 1))
         .isEmpty();
@@ -136,16 +137,18 @@ class SessionEpochTest {
     commitKey(1);
     keyMemory.acquire(keyMemory.getLimitBytes());
     var sessions = createOverlay();
-    assertThat(sessions.check(newRun(2, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS).message())
+    assertThat(sessions.check(newBatch(2, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS).message())
         .contains("idempotency keys", String.valueOf(keyMemory.getLimitBytes()));
-    assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS)).isNull();
-    assertThat(sessions.check(newRun(2, NOW_MICROS, WriteFingerprints.NONE), SCHEMA, NOW_MICROS))
+    assertThat(sessions.check(newBatch(1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS)).isNull();
+    assertThat(sessions.check(newBatch(2, NOW_MICROS, WriteFingerprints.NONE), SCHEMA, NOW_MICROS))
         .isNull();
   }
 
   @Test
   void repetitionInFullTableTakesNoSpaceAndOutlastsTheOtherKeys() {
-    for (int key = 1; state.getSessions().getKeys().getByteCount() < KeyTable.MAX_BYTES; key++) {
+    for (int key = 1;
+        state.getSessions().getKeys().getByteCount() < IdempotencyTable.MAX_BYTES;
+        key++) {
       commitKey(key);
     }
     expireKeys();
@@ -153,7 +156,7 @@ class SessionEpochTest {
 
     nowNanos = TimeUnit.SECONDS.toNanos(599);
     var entry = new EntryBuilder(state.getPosition());
-    WriteRun repetition = newRun(1, NOW_MICROS, FINGERPRINT);
+    WriteRequestBatch repetition = newBatch(1, NOW_MICROS, FINGERPRINT);
     assertThat(createOverlay().check(repetition, SCHEMA, NOW_MICROS)).isNull();
     assertThat(createOverlay().admit(repetition, entry).nextSequence).isEqualTo(1);
     apply(entry.seal(NOW_MICROS));
@@ -176,7 +179,7 @@ class SessionEpochTest {
     expireKeys();
 
     var delayed =
-        new WriteRun(
+        new WriteRequestBatch(
             0, 0, 0, 1, 2 * NOW_MICROS, FINGERPRINT, 0, 0, 595_000, 0, 0, 1, new byte[0], 0, 0);
     assertThat(createOverlay().check(delayed, SCHEMA, NOW_MICROS).refusal())
         .isEqualTo(Refusal.POSSIBLY_DELAYED);
@@ -187,9 +190,10 @@ class SessionEpochTest {
     commitKey(1);
 
     for (long unscopedId : List.of(1L, 2L)) {
-      var run =
-          new WriteRun(0, 0, 0, 9, NOW_MICROS, 2, unscopedId, 0, 0, 0, 0, 1, new byte[0], 0, 0);
-      assertThat(createOverlay().getKeys().resolveKey(run).sessionId())
+      var batch =
+          new WriteRequestBatch(
+              0, 0, 0, 9, NOW_MICROS, 2, unscopedId, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+      assertThat(createOverlay().getKeys().resolveKey(batch).sessionId())
           .isEqualTo(unscopedId == 1 ? 1 : 9);
     }
   }
@@ -214,8 +218,8 @@ class SessionEpochTest {
     return state.getSessions().getKeys().find(id);
   }
 
-  private static WriteRun newRun(long sessionId, long stamp, long fingerprint) {
-    return new WriteRun(
+  private static WriteRequestBatch newBatch(long sessionId, long stamp, long fingerprint) {
+    return new WriteRequestBatch(
         0, 0, 0, sessionId, stamp, fingerprint, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
   }
 
@@ -229,7 +233,7 @@ class SessionEpochTest {
   private void commitKey(long sessionId) {
     var sessions = createOverlay();
     var entry = new EntryBuilder(state.getPosition());
-    entry.startSession(newRun(sessionId, sessions.getNewStamp(NOW_MICROS), FINGERPRINT), 0);
+    entry.startSession(newBatch(sessionId, sessions.getNewStamp(NOW_MICROS), FINGERPRINT), 0);
     entry.addResult(WriteStatus.APPLIED, entry.getEndOffset(), -1, "");
     entry.addChangeCount(1);
     sessions.getKeys().logCommit(state.getPosition().index(), entry);

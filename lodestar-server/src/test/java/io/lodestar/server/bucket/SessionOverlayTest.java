@@ -10,7 +10,7 @@ import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.Refusal;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.replication.Replica;
@@ -36,72 +36,72 @@ class SessionOverlayTest {
 
   @Test
   void onlyTheNextSequenceOrAConfirmedGapIsAdmitted() {
-    commitWrite(newRun(1, 500, 0, 0));
-    assertThat(checkRun(newRun(1, 500, 0, 0), NOW_MICROS)).isNull();
-    assertThat(checkRun(newRun(1, 500, 0, 1), NOW_MICROS)).isNull();
-    assertThat(checkRun(newRun(1, 500, 1, 2), NOW_MICROS)).isEqualTo(Refusal.SEQUENCE_GAP);
-    assertThat(checkRun(newRun(1, 500, 2, 2), NOW_MICROS)).isNull();
+    commitWrite(newBatch(1, 500, 0, 0));
+    assertThat(checkBatch(newBatch(1, 500, 0, 0), NOW_MICROS)).isNull();
+    assertThat(checkBatch(newBatch(1, 500, 0, 1), NOW_MICROS)).isNull();
+    assertThat(checkBatch(newBatch(1, 500, 1, 2), NOW_MICROS)).isEqualTo(Refusal.SEQUENCE_GAP);
+    assertThat(checkBatch(newBatch(1, 500, 2, 2), NOW_MICROS)).isNull();
   }
 
   @Test
   void sessionsAboveLimitAreRefusedWhileOpenOnesContinue() {
     for (int id = 1; id < 100_000; id++) {
-      commitWrite(newRun(id, 500, 0, 0));
+      commitWrite(newBatch(id, 500, 0, 0));
     }
-    WriteRun unapplied = newRun(100_000, 500, 0, 0);
-    assertThat(checkRun(unapplied, NOW_MICROS)).isNull();
+    WriteRequestBatch unapplied = newBatch(100_000, 500, 0, 0);
+    assertThat(checkBatch(unapplied, NOW_MICROS)).isNull();
     assertThat(sessions.admit(unapplied, entry).nextSequence).isZero();
 
-    RunRefusal refusal = sessions.check(newRun(100_001, 500, 0, 0), SCHEMA, NOW_MICROS);
+    RequestRefusal refusal = sessions.check(newBatch(100_001, 500, 0, 0), SCHEMA, NOW_MICROS);
 
     assertThat(refusal.refusal()).isEqualTo(Refusal.OVERLOADED);
     assertThat(refusal.message()).contains("100000 sessions");
-    assertThat(checkRun(newRun(1, 500, 1, 1), NOW_MICROS)).isNull();
+    assertThat(checkBatch(newBatch(1, 500, 1, 1), NOW_MICROS)).isNull();
   }
 
   @Test
   void otherFingerprintIsRefusedBeforeAndAfterCommit() {
-    var first = new WriteRun(0, 0, 0, 1, 500, 6, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
-    var other = new WriteRun(0, 0, 0, 1, 500, 10, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var first = new WriteRequestBatch(0, 0, 0, 1, 500, 6, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var other = new WriteRequestBatch(0, 0, 0, 1, 500, 10, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
     SessionOverlay.ActiveSession active = sessions.admit(first, entry);
-    assertThat(checkRun(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
+    assertThat(checkBatch(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
     commitWrite(first);
-    sessions.answerRun(
+    sessions.answerBatch(
         first, active, Reflection.newProxy(Responder.class, (_, _, _) -> new ByteWriter()));
-    assertThat(checkRun(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
-    assertThat(checkRun(first, NOW_MICROS)).isNull();
+    assertThat(checkBatch(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
+    assertThat(checkBatch(first, NOW_MICROS)).isNull();
   }
 
   @Test
   void expiredSessionNeverReopensEvenIfTheClockGoesBack() {
-    WriteRun run = newRun(1, 500, 0, 0);
-    commitWrite(run);
+    WriteRequestBatch batch = newBatch(1, 500, 0, 0);
+    commitWrite(batch);
     assertThat(sessions.startExpiry(NOW_NANOS, NOW_NANOS, entry)).isFalse();
     assertThat(sessions.startExpiry(NOW_NANOS + 1, NOW_NANOS + 1, entry)).isTrue();
-    assertThat(checkRun(run, NOW_MICROS)).isEqualTo(Refusal.NOT_READY);
+    assertThat(checkBatch(batch, NOW_MICROS)).isEqualTo(Refusal.NOT_READY);
     commitEntry();
     sessions.finishExpiry();
 
-    assertThat(checkRun(run, NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
-    assertThat(checkRun(run, 0)).isEqualTo(Refusal.SESSION_EXPIRED);
-    assertThat(checkRun(newRun(2, sessions.getNewStamp(0), 0, 0), 0)).isNull();
+    assertThat(checkBatch(batch, NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkBatch(batch, 0)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkBatch(newBatch(2, sessions.getNewStamp(0), 0, 0), 0)).isNull();
   }
 
   @Test
   void sessionWithUnappliedWritesDoesNotExpire() {
-    commitWrite(newRun(1, 500, 0, 0));
-    assertThat(sessions.admit(newRun(1, 500, 1, 1), entry).nextSequence).isEqualTo(1);
+    commitWrite(newBatch(1, 500, 0, 0));
+    assertThat(sessions.admit(newBatch(1, 500, 1, 1), entry).nextSequence).isEqualTo(1);
     assertThat(sessions.startExpiry(Long.MAX_VALUE, Long.MAX_VALUE, entry)).isFalse();
   }
 
   @Test
   void newEpochExpiresKnownAndLostSessions() {
-    commitWrite(newRun(1, 500, 0, 0));
+    commitWrite(newBatch(1, 500, 0, 0));
     entry.addEpoch(new Epoch(1, 40), false, true, UnreliableTimes.NONE);
     commitEntry();
     assertThat(state.getPosition().endOffset()).isEqualTo(40);
-    assertThat(checkRun(newRun(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
-    assertThat(checkRun(newRun(2, 600, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkBatch(newBatch(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkBatch(newBatch(2, 600, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
   }
 
   @Test
@@ -122,26 +122,27 @@ class SessionOverlayTest {
                 "c%0127d".formatted(0))
             .getColumns());
     for (int id = 1; id <= 100_000; id++) {
-      WriteRun run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0);
-      if (checkRun(run, NOW_MICROS) != null) {
-        run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0);
+      WriteRequestBatch batch =
+          new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0);
+      if (checkBatch(batch, NOW_MICROS) != null) {
+        batch = new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0);
       }
-      assertThat(checkRun(run, NOW_MICROS)).isNull();
-      SessionOverlay.ActiveSession active = sessions.admit(run, entry);
-      sessions.startResults(run, active, entry);
-      for (int index = 0; index < run.count(); index++) {
+      assertThat(checkBatch(batch, NOW_MICROS)).isNull();
+      SessionOverlay.ActiveSession active = sessions.admit(batch, entry);
+      sessions.startResults(batch, active, entry);
+      for (int index = 0; index < batch.count(); index++) {
         entry.addResult(WriteStatus.REJECTED, 0, -1, LONG_MESSAGE);
       }
       commitEntry();
       var response = new ByteWriter();
-      sessions.answerRun(
-          newRun(id, 500, 0, 0),
+      sessions.answerBatch(
+          newBatch(id, 500, 0, 0),
           active,
           Reflection.newProxy(Responder.class, (_, _, _) -> response));
       assertThat(response.getLength()).as("a rejection with a message").isBetween(50, 600);
     }
     SessionTable table = state.getSessions();
-    for (long id = 1; table.getKeys().getByteCount() < KeyTable.MAX_BYTES; id++) {
+    for (long id = 1; table.getKeys().getByteCount() < IdempotencyTable.MAX_BYTES; id++) {
       table.putKey(1, KeyResult.ofUnknownOutcome(id, 2), 500);
       table.renewKey(1, KeyResult.ofUnknownOutcome(id, 2), 500);
     }
@@ -169,13 +170,13 @@ class SessionOverlayTest {
 
   @Test
   void writeWithAdvancedStampCannotApplyAgainAfterTheExpiry() {
-    commitWrite(newRun(1, 500, 0, 0));
-    WriteRun advanced = newRun(1, 900, 1, 1);
+    commitWrite(newBatch(1, 500, 0, 0));
+    WriteRequestBatch advanced = newBatch(1, 900, 1, 1);
     SessionOverlay.ActiveSession active = sessions.admit(advanced, entry);
     sessions.startResults(advanced, active, entry);
     entry.addResult(WriteStatus.NOT_FOUND, 0, -1, "");
     commitEntry();
-    assertThat(checkRun(newRun(1, Long.MAX_VALUE, 2, 2), NOW_MICROS))
+    assertThat(checkBatch(newBatch(1, Long.MAX_VALUE, 2, 2), NOW_MICROS))
         .isEqualTo(Refusal.SESSION_EXPIRED);
     entry.addExpiry(1);
     commitEntry();
@@ -183,19 +184,19 @@ class SessionOverlayTest {
     assertThat(state.getSessions().getStampFloor()).isEqualTo(900);
   }
 
-  private Refusal checkRun(WriteRun run, long nowMicros) {
-    RunRefusal refusal = sessions.check(run, SCHEMA, nowMicros);
+  private Refusal checkBatch(WriteRequestBatch batch, long nowMicros) {
+    RequestRefusal refusal = sessions.check(batch, SCHEMA, nowMicros);
     return refusal == null ? null : refusal.refusal();
   }
 
-  private static WriteRun newRun(
+  private static WriteRequestBatch newBatch(
       long sessionId, long stamp, long confirmedSequence, long sequence) {
-    return new WriteRun(
+    return new WriteRequestBatch(
         0, 0, 0, sessionId, stamp, 0, 0, 0, 0, confirmedSequence, sequence, 1, new byte[0], 0, 0);
   }
 
-  private void commitWrite(WriteRun run) {
-    entry.startSession(run, run.firstSequence());
+  private void commitWrite(WriteRequestBatch batch) {
+    entry.startSession(batch, batch.firstSequence());
     entry.addResult(WriteStatus.NOT_FOUND, 0, -1, "");
     commitEntry();
   }

@@ -3,7 +3,7 @@ package io.lodestar.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.protocol.CreditRequest;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.server.replication.SliceScheduler;
 import java.time.Duration;
@@ -19,13 +19,13 @@ class WriteSchedulerTest {
   private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
   private final WriteScheduler scheduler =
       new WriteScheduler(loop, new SliceScheduler(loop), () -> 0, () -> 0);
-  private final List<WriteRun> evaluated = new ArrayList<>();
+  private final List<WriteRequestBatch> evaluated = new ArrayList<>();
 
   @Test
   void evaluatesInALaterTaskAndInTheOrderOfTheConnection() {
     WriteScheduler.Source source = openSource();
-    WriteRun large = addFrame(source, 1, FRAME_COST);
-    WriteRun small = addFrame(source, 1, 300);
+    WriteRequestBatch large = addFrame(source, 1, FRAME_COST);
+    WriteRequestBatch small = addFrame(source, 1, 300);
     assertThat(evaluated).isEmpty();
 
     loop.runFor(Duration.ofMillis(1));
@@ -36,13 +36,13 @@ class WriteSchedulerTest {
   void lightConnectionBypassesTheFullWindowAndNarrowsIt() {
     List<WriteScheduler.Source> sources = fillWindow();
     WriteScheduler.Source source = openSource();
-    WriteRun first = addFrame(source, 1000, 500);
-    WriteRun second = addFrame(source, 1000, 500);
+    WriteRequestBatch first = addFrame(source, 1000, 500);
+    WriteRequestBatch second = addFrame(source, 1000, 500);
     loop.runFor(Duration.ofMillis(1));
     assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT + 2).endsWith(first, second);
 
     for (int index = 0; index < WINDOW_FRAME_COUNT; index++) {
-      sources.get(index).finishRun(evaluated.get(index));
+      sources.get(index).finishBatch(evaluated.get(index));
     }
     evaluated.clear();
     loop.runFor(Duration.ofMillis(1));
@@ -57,15 +57,15 @@ class WriteSchedulerTest {
     int cost = 8 << 10;
     int maxFrameCount = (int) (WriteScheduler.MAX_PRIORITY_BYTES / cost);
     WriteScheduler.Source first = openSource();
-    WriteRun firstRun = addFrame(first, 1000, cost);
+    WriteRequestBatch firstBatch = addFrame(first, 1000, cost);
     for (int index = 0; index < 2 * maxFrameCount; index++) {
       addFrame(openSource(), 1000, cost);
     }
     loop.runFor(Duration.ofMillis(1));
     assertThat(evaluated).hasSize(maxFrameCount);
 
-    first.finishRun(firstRun);
-    WriteRun next = addFrame(first, 1000, cost);
+    first.finishBatch(firstBatch);
+    WriteRequestBatch next = addFrame(first, 1000, cost);
     loop.runFor(Duration.ofMillis(1));
     assertThat(evaluated).hasSize(maxFrameCount + 1).endsWith(next);
   }
@@ -74,9 +74,9 @@ class WriteSchedulerTest {
   void connectionWithAHighRateIsNotLightBetweenItsFrames() {
     WriteScheduler.Source source = openSource();
     for (int index = 0; index < 10; index++) {
-      WriteRun run = addFrame(source, 1000, 8 << 10);
+      WriteRequestBatch batch = addFrame(source, 1000, 8 << 10);
       loop.runFor(Duration.ofMillis(1));
-      source.finishRun(run);
+      source.finishBatch(batch);
     }
     evaluated.clear();
     List<WriteScheduler.Source> unused = fillWindow();
@@ -96,7 +96,9 @@ class WriteSchedulerTest {
     }
 
     loop.runFor(Duration.ofMillis(1));
-    assertThat(evaluated).map(WriteRun::groupId).containsExactly(1L, 1L, 2L, 2L, 1L, 1L, 2L, 2L);
+    assertThat(evaluated)
+        .map(WriteRequestBatch::groupId)
+        .containsExactly(1L, 1L, 2L, 2L, 1L, 1L, 2L, 2L);
   }
 
   @Test
@@ -105,7 +107,7 @@ class WriteSchedulerTest {
     for (int frame = 0; frame < 2 * WINDOW_FRAME_COUNT; frame++) {
       addFrame(source, 1, FRAME_COST);
     }
-    WriteRun other = addFrame(source, 2, FRAME_COST);
+    WriteRequestBatch other = addFrame(source, 2, FRAME_COST);
 
     loop.runFor(Duration.ofMillis(1));
     assertThat(evaluated).endsWith(other);
@@ -117,7 +119,7 @@ class WriteSchedulerTest {
     for (int groupId = 0; groupId < WINDOW_FRAME_COUNT; groupId++) {
       addFrame(source, groupId, FRAME_COST);
     }
-    WriteRun other = addFrame(source, 1000, FRAME_COST);
+    WriteRequestBatch other = addFrame(source, 1000, FRAME_COST);
     loop.runFor(Duration.ofMillis(100));
     assertThat(evaluated).doesNotContain(other);
 
@@ -141,10 +143,11 @@ class WriteSchedulerTest {
     return scheduler.openSource(evaluated::addAll);
   }
 
-  private static WriteRun addFrame(WriteScheduler.Source source, long groupId, int cost) {
+  private static WriteRequestBatch addFrame(WriteScheduler.Source source, long groupId, int cost) {
     int length = cost - CreditRequest.OVERHEAD_BYTES;
-    var run = new WriteRun(0, groupId, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1, new byte[0], 0, length);
-    source.addFrame(List.of(run), cost);
-    return run;
+    var batch =
+        new WriteRequestBatch(0, groupId, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1, new byte[0], 0, length);
+    source.addFrame(List.of(batch), cost);
+    return batch;
   }
 }

@@ -35,7 +35,7 @@ class TieringBufferTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void returnsRunsThatStartAtTheRequestedOffsetAndStaysWithinItsCapacity(long seed) {
+  void returnsRangesThatStartAtTheRequestedOffsetAndStaysWithinItsCapacity(long seed) {
     var random = new SplittableRandom(seed);
     long capacityBytes = seed % 2 == 0 ? 3000 : 1 << 20;
     var buffer =
@@ -62,14 +62,14 @@ class TieringBufferTest {
         long nextOffset =
             switch (buffer.takeChanges(GROUP_ID, 0, SCHEMA, offset, limit)) {
               case null -> Math.min(limit, buffer.getStartOffset(GROUP_ID, 0));
-              case ChangeRun.Batches(List<ChangeBatch> batches) -> {
+              case ChangeRange.Batches(List<ChangeBatch> batches) -> {
                 assertThat(batches.getFirst().baseOffset()).isEqualTo(offset);
                 assertThat(batches.getLast().getEndOffset())
                     .isEqualTo(offset + batches.stream().mapToLong(ChangeBatch::changeCount).sum())
                     .isLessThanOrEqualTo(limit);
                 yield batches.getLast().getEndOffset();
               }
-              case ChangeRun.Encoded(EncodedChanges changes, long _, _) -> {
+              case ChangeRange.Encoded(EncodedChanges changes, long _, _) -> {
                 encodedCount++;
                 assertThat(changes.getStartOffset()).isEqualTo(offset);
                 assertThat(ChangelogFile.getDay(changes.getMaxTimestampMicros()))
@@ -104,7 +104,7 @@ class TieringBufferTest {
     assertThat(buffer.takeChanges(GROUP_ID, 0, SCHEMA, secondOffset + 1, endOffset)).isNull();
     long thirdOffset = buffer.getStartOffset(GROUP_ID, 0);
     assertThat(buffer.takeChanges(GROUP_ID, 0, SCHEMA, thirdOffset, endOffset))
-        .isInstanceOf(ChangeRun.Encoded.class);
+        .isInstanceOf(ChangeRange.Encoded.class);
   }
 
   private TieringBuffer createFilledBuffer() {

@@ -30,9 +30,9 @@ final class RequestFrames {
     return lookupFrame;
   }
 
-  /** Returns whether one more write fits after those of a run that is not yet encoded. */
-  boolean hasWriteSpace(int runCount, int runBytes) {
-    return writeCount + runCount < maxRowCount
+  /** Returns whether one more write fits after those of a request batch that is not yet encoded. */
+  boolean hasWriteSpace(int batchCount, int runBytes) {
+    return writeCount + batchCount < maxRowCount
         && writeFrame.getLength() + runBytes < TARGET_FRAME_BYTES;
   }
 

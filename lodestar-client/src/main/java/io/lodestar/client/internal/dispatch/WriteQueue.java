@@ -10,8 +10,8 @@ import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.KeyIds;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteRequestWriter;
-import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
 import java.util.ArrayList;
@@ -86,7 +86,9 @@ final class WriteQueue extends BucketQueue {
 
   private long transmissionNanos;
 
-  /** The confirmed sequence of the last run. The bucket keeps the results from there on. */
+  /**
+   * The confirmed sequence of the last request batch. The bucket keeps the results from there on.
+   */
   private long sentConfirmedSequence;
 
   private long lastRejectedSequence = -1;
@@ -196,7 +198,7 @@ final class WriteQueue extends BucketQueue {
     }
     credit.consume(CreditRequest.OVERHEAD_BYTES + byteCount);
     ByteWriter frame = frames.getWriteFrame();
-    WriteRequestWriter.writeRunHeader(
+    WriteRequestWriter.writeBatchHeader(
         frame,
         getTag(),
         groupId,
@@ -206,7 +208,7 @@ final class WriteQueue extends BucketQueue {
         fingerprint,
         scopedKeyId,
         isRepetitionOnly
-            ? WriteRun.REPETITION_ONLY_AGE
+            ? WriteRequestBatch.REPETITION_ONLY_AGE
             : TimeUnit.NANOSECONDS.toMillis(transmissionNanos - callStartNanos) + 1,
         target.getMinNodeMillis(),
         headSequence,
@@ -282,7 +284,8 @@ final class WriteQueue extends BucketQueue {
     } else if (endSequence >= sendSequence) {
       replaceSession(detail);
     } else {
-      // The runs that follow must be refused too before their writes may move to a new session.
+      // The request batches that follow must be refused too before their writes may move to a new
+      // session.
       pause(REFUSAL_TIMEOUT_NANOS, this::rewind);
     }
   }
@@ -342,8 +345,8 @@ final class WriteQueue extends BucketQueue {
   }
 
   /**
-   * Sends a run without writes, which lets the bucket forget the results. It is not repeated, since
-   * the results also expire.
+   * Sends a request batch without writes, which lets the bucket forget the results. It is not
+   * repeated, since the results also expire.
    */
   void requestConfirmation() {
     if (needsConfirmation()) {

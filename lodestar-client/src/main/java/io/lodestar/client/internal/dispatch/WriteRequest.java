@@ -103,7 +103,7 @@ public final class WriteRequest extends Request {
     operation = null;
   }
 
-  /** Returns the bytes that this write adds to a run. */
+  /** Returns the bytes that this write adds to a request batch. */
   int getEncodedLength() {
     return Bytes.getVarIntLength(length) + length;
   }

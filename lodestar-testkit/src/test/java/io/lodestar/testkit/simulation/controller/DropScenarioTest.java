@@ -131,7 +131,7 @@ class DropScenarioTest {
     assertThat(outdated.findMetadata().orElseThrow().findTable(NAME)).isNotNull();
     assertThat(outdated.listBuckets())
         .singleElement()
-        .matches(bucket -> bucket.isFenced() && bucket.isDropped());
+        .matches(bucket -> bucket.isDropCommitted() && bucket.isDropped());
     assertFails(startClient(outdated.getId()).openTableAsync(NAME), "does not exist");
     assertFails(table.lookupRowAsync(Row.of("id", 1L)), "was dropped");
   }
@@ -165,7 +165,7 @@ class DropScenarioTest {
     assertThat(bucket.getReplica().isLeader()).isTrue();
     assertThat(bucket.isLeader()).isFalse();
     survivor.setDiskFault(MemoryDisk.FaultInjector.NONE);
-    cluster.pollUntil("the new epoch has a fence", bucket::isFenced);
+    cluster.pollUntil("the new epoch has a fence", bucket::isDropCommitted);
   }
 
   @Test
@@ -440,7 +440,8 @@ class DropScenarioTest {
     node.replaceDisk(new MemoryDisk());
     node.start();
     cluster.pollUntil(
-        "the replica has the fence", () -> node.listBuckets().stream().anyMatch(Bucket::isFenced));
+        "the replica has the fence",
+        () -> node.listBuckets().stream().anyMatch(Bucket::isDropCommitted));
     simulation.runFor(SHORT_TIMEOUT);
 
     ShardIndex index = node.getNode().getShards().getFirst().getIndex();

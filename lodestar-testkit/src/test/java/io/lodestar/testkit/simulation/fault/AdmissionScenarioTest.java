@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.protocol.FrameType;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.security.Caller;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
@@ -64,10 +64,10 @@ class AdmissionScenarioTest {
   private byte[] recordTransmissions(String sourceHost, String targetHost, byte[] frame) {
     var input = new ByteReader(frame, 1, frame.length - 1);
     while (frame[0] == FrameType.WRITE && input.hasRemaining()) {
-      WriteRun run = WriteRun.read(input, Caller.UNRESTRICTED);
-      for (long sequence = run.firstSequence(); sequence < run.getEndSequence(); sequence++) {
+      WriteRequestBatch batch = WriteRequestBatch.read(input, Caller.UNRESTRICTED);
+      for (long sequence = batch.firstSequence(); sequence < batch.getEndSequence(); sequence++) {
         boolean isFirst =
-            transmissions.add(new Transmission(targetHost, run.sessionId(), sequence));
+            transmissions.add(new Transmission(targetHost, batch.sessionId(), sequence));
         repeatedCount += isFirst ? 0 : 1;
       }
     }

@@ -386,7 +386,8 @@ class LogBehindHistoryScenarioTest {
             .getAdmin()
             .dropTableAsync(scenario.workload.getTable().name()));
 
-    assertThat(listReplicas(scenario)).allMatch(bucket -> !bucket.isLeader() || bucket.isFenced());
+    assertThat(listReplicas(scenario))
+        .allMatch(bucket -> !bucket.isLeader() || bucket.isDropCommitted());
   }
 
   @Test

@@ -1,16 +1,16 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
-import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import org.jspecify.annotations.Nullable;
 
-/** A run between its arrival at a leader and its response. */
-final class PendingRun {
+/** A request batch between its arrival at a leader and its response. */
+final class PendingRequestBatch {
   final Responder responder;
   final long startNanos;
-  WriteRun run;
+  WriteRequestBatch batch;
 
-  /** Null until the run is admitted. */
+  /** Null until the request batch is admitted. */
   SessionOverlay.@Nullable ActiveSession session;
 
   /** The sequence of the next write to evaluate, and its position in the frame. */
@@ -21,24 +21,24 @@ final class PendingRun {
   /** The end of the writes whose disk reads have been started. */
   int prefetchPosition;
 
-  PendingRun(Responder responder, WriteRun run, long startNanos) {
+  PendingRequestBatch(Responder responder, WriteRequestBatch batch, long startNanos) {
     this.responder = responder;
-    this.run = run;
+    this.batch = batch;
     this.startNanos = startNanos;
-    sequence = run.firstSequence();
-    position = run.operationsOffset();
+    sequence = batch.firstSequence();
+    position = batch.operationsOffset();
   }
 
   /** Points {@code reader} at the sized writes from {@code startPosition} on. */
   void wrapWrites(ByteReader reader, int startPosition) {
-    reader.wrap(run.frame(), startPosition, getEndPosition() - startPosition);
+    reader.wrap(batch.frame(), startPosition, getEndPosition() - startPosition);
   }
 
-  /** Loads a typical run's writes into the CPU cache, and returns a sum of them. */
+  /** Loads a typical batch's writes into the CPU cache, and returns a sum of them. */
   long touchWrites() {
-    byte[] frame = run.frame();
+    byte[] frame = batch.frame();
     int last = getEndPosition() - 1;
-    // A run without writes still follows its header.
+    // A request batch without writes still follows its header.
     int first = Math.min(position, last);
     return (long) frame[first]
         + frame[Math.min(first + 64, last)]
@@ -47,6 +47,6 @@ final class PendingRun {
   }
 
   private int getEndPosition() {
-    return run.operationsOffset() + run.operationsLength();
+    return batch.operationsOffset() + batch.operationsLength();
   }
 }

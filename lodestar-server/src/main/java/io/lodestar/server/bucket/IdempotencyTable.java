@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * expire in their order, and a full block is stored once. It changes only through the log. See
  * journal/idempotency-keys.md.
  */
-final class KeyTable {
+final class IdempotencyTable {
   /** Holds 1,800 uses a second for the default retention. See {@link KeyExpiry}. */
   static final int MAX_BYTES = 28 << 20;
 
@@ -198,8 +198,8 @@ final class KeyTable {
     writeBlocks(KeyManifest.EMPTY, readBlocks(input, source), output);
   }
 
-  static KeyTable read(ByteReader input, KeyStore.BlockSource source) {
-    var table = new KeyTable();
+  static IdempotencyTable read(ByteReader input, KeyStore.BlockSource source) {
+    var table = new IdempotencyTable();
     readBlocks(input, source).forEach(table::addBlock);
     table.epoch = input.readVarInt();
     table.expiredIndex = input.readVarLong() + NO_INDEX;

@@ -5,10 +5,11 @@ import io.lodestar.parquet.EncodedChanges;
 import java.util.List;
 
 /** Consecutive changes of one bucket on their way into a file. They end at an entry boundary. */
-sealed interface ChangeRun {
+sealed interface ChangeRange {
   /** Changes in the encoding of the log. There are none if the replica no longer has them. */
-  record Batches(List<ChangeBatch> batches) implements ChangeRun {}
+  record Batches(List<ChangeBatch> batches) implements ChangeRange {}
 
   /** Changes of one day, whose row-wise size was {@code inputBytes}. */
-  record Encoded(EncodedChanges changes, long inputBytes, long logChecksum) implements ChangeRun {}
+  record Encoded(EncodedChanges changes, long inputBytes, long logChecksum)
+      implements ChangeRange {}
 }

@@ -5,11 +5,11 @@ import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.security.Caller;
 
 /**
- * A decoded run of {@link WriteRequestWriter}. Its length-prefixed operations, which are not yet
- * validated, are in {@code frame[operationsOffset, operationsOffset + operationsLength)}. With an
- * idempotency key, {@code sessionId} is the scoped one of its {@link KeyIds}.
+ * A decoded request batch of {@link WriteRequestWriter}. Its length-prefixed operations, which are
+ * not yet validated, are in {@code frame[operationsOffset, operationsOffset + operationsLength)}.
+ * With an idempotency key, {@code sessionId} is the scoped one of its {@link KeyIds}.
  */
-public record WriteRun(
+public record WriteRequestBatch(
     long tag,
     long groupId,
     int schemaId,
@@ -30,8 +30,8 @@ public record WriteRun(
 
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 2;
 
-  /** Decodes the next run, or throws {@link MalformedDataException}. */
-  public static WriteRun read(ByteReader input, Caller caller) {
+  /** Decodes the next request batch, or throws {@link MalformedDataException}. */
+  public static WriteRequestBatch read(ByteReader input, Caller caller) {
     long tag = input.readVarLong();
     long groupId = input.readVarLong();
     int schemaId = input.readVarInt();
@@ -69,7 +69,7 @@ public record WriteRun(
     for (int index = 0; index < count; index++) {
       input.skip(input.readVarInt());
     }
-    return new WriteRun(
+    return new WriteRequestBatch(
         tag,
         groupId,
         schemaId,
@@ -87,9 +87,9 @@ public record WriteRun(
         input.getPosition() - start);
   }
 
-  /** Returns this run for a key that an earlier release has stored. */
-  public WriteRun withUnscopedKey() {
-    return new WriteRun(
+  /** Returns this request batch for a key that an earlier release has stored. */
+  public WriteRequestBatch withUnscopedKey() {
+    return new WriteRequestBatch(
         tag,
         groupId,
         schemaId,
@@ -111,7 +111,7 @@ public record WriteRun(
     return firstSequence + count;
   }
 
-  /** Returns the credit that this run takes. See {@link CreditRequest}. */
+  /** Returns the credit that this request batch takes. See {@link CreditRequest}. */
   public int getCost() {
     return operationsLength + CreditRequest.OVERHEAD_BYTES;
   }

@@ -3,47 +3,50 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.bytes.ByteReader;
 import java.util.ArrayDeque;
 
-/** A leader's runs that are not evaluated yet, in arrival order, and the loading of their rows. */
-final class RunQueue {
+/**
+ * A leader's request batches that are not evaluated yet, in arrival order, and the loading of their
+ * rows.
+ */
+final class RequestBatchQueue {
   private final EvaluationWorkspace workspace;
   private final BucketRows rows;
   private final RowLoader loader;
-  private final ArrayDeque<PendingRun> runs = new ArrayDeque<>();
+  private final ArrayDeque<PendingRequestBatch> batches = new ArrayDeque<>();
 
-  /** The last runs of {@link #runs}, whose disk reads have not all been started. */
-  private final ArrayDeque<PendingRun> unreadRuns = new ArrayDeque<>(0);
+  /** The last request batches of {@link #batches}, whose disk reads have not all been started. */
+  private final ArrayDeque<PendingRequestBatch> unreadBatches = new ArrayDeque<>(0);
 
-  RunQueue(EvaluationWorkspace workspace, BucketRows rows, RowLoader loader) {
+  RequestBatchQueue(EvaluationWorkspace workspace, BucketRows rows, RowLoader loader) {
     this.workspace = workspace;
     this.rows = rows;
     this.loader = loader;
   }
 
   boolean isEmpty() {
-    return runs.isEmpty();
+    return batches.isEmpty();
   }
 
   int size() {
-    return runs.size();
+    return batches.size();
   }
 
-  PendingRun getFirst() {
-    return runs.getFirst();
+  PendingRequestBatch getFirst() {
+    return batches.getFirst();
   }
 
-  /** Queues a run. Its disk reads start at once, so that they end before its round. */
-  void add(PendingRun pending, Evaluator evaluator, Evaluator.Target target) {
-    runs.addLast(pending);
+  /** Queues a request batch. Its disk reads start at once, so that they end before its round. */
+  void add(PendingRequestBatch pending, Evaluator evaluator, Evaluator.Target target) {
+    batches.addLast(pending);
     if (!rows.getIndex().isResident()) {
-      unreadRuns.addLast(pending);
+      unreadBatches.addLast(pending);
       startReads(evaluator, target);
     }
   }
 
-  PendingRun removeFirst() {
-    PendingRun first = runs.removeFirst();
-    if (first.equals(unreadRuns.peekFirst())) {
-      unreadRuns.removeFirst();
+  PendingRequestBatch removeFirst() {
+    PendingRequestBatch first = batches.removeFirst();
+    if (first.equals(unreadBatches.peekFirst())) {
+      unreadBatches.removeFirst();
     }
     return first;
   }
@@ -54,16 +57,16 @@ final class RunQueue {
    */
   int prefetchWrites(int maxCount, Evaluator evaluator, SessionOverlay sessions) {
     long sum = 0;
-    int runCount = 0;
-    for (PendingRun pending : runs) {
-      sum += pending.touchWrites() + sessions.touchSession(pending.run.sessionId());
-      if (++runCount == maxCount) {
+    int batchCount = 0;
+    for (PendingRequestBatch pending : batches) {
+      sum += pending.touchWrites() + sessions.touchSession(pending.batch.sessionId());
+      if (++batchCount == maxCount) {
         break;
       }
     }
     workspace.prefetchSum += sum;
     int count = 0;
-    for (PendingRun pending : runs) {
+    for (PendingRequestBatch pending : batches) {
       pending.wrapWrites(workspace.operations, pending.position);
       count +=
           workspace.prefetcher.prefetchKeys(
@@ -79,16 +82,16 @@ final class RunQueue {
   void startReads(Evaluator evaluator, Evaluator.Target target) {
     ByteReader input = workspace.operations;
     loader.setPrefetching(true);
-    while (!unreadRuns.isEmpty() && !loader.isFull()) {
-      PendingRun pending = unreadRuns.getFirst();
+    while (!unreadBatches.isEmpty() && !loader.isFull()) {
+      PendingRequestBatch pending = unreadBatches.getFirst();
       pending.wrapWrites(input, Math.max(pending.position, pending.prefetchPosition));
       while (input.hasRemaining() && !loader.isFull()) {
         int length = input.readVarInt();
-        evaluator.prefetch(target, pending.run.frame(), input.skip(length), length);
+        evaluator.prefetch(target, pending.batch.frame(), input.skip(length), length);
         pending.prefetchPosition = input.getPosition();
       }
       if (!input.hasRemaining()) {
-        unreadRuns.removeFirst();
+        unreadBatches.removeFirst();
       }
     }
     loader.setPrefetching(false);
@@ -102,14 +105,14 @@ final class RunQueue {
    * keys would otherwise be read one at a time, each behind the prefetches of all other buckets.
    */
   void restartReads() {
-    runs.forEach(pending -> pending.prefetchPosition = 0);
-    unreadRuns.clear();
-    unreadRuns.addAll(runs);
+    batches.forEach(pending -> pending.prefetchPosition = 0);
+    unreadBatches.clear();
+    unreadBatches.addAll(batches);
   }
 
   /** Returns whether the reads of the head's next write count as started. */
   boolean hasPrefetchedHead() {
-    PendingRun head = runs.getFirst();
-    return head.position < head.prefetchPosition || !head.equals(unreadRuns.peekFirst());
+    PendingRequestBatch head = batches.getFirst();
+    return head.position < head.prefetchPosition || !head.equals(unreadBatches.peekFirst());
   }
 }

@@ -8,13 +8,13 @@ import io.lodestar.core.history.UnreliableTimes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FenceTest {
+class TableDroppedTest {
   /** The encoded state is what an index flush stores and what a log reset installs. */
   @Test
-  void fenceSurvivesEncodingAndAnEpochThatDiscardsTheLog() {
+  void dropSurvivesEncodingAndAnEpochThatDiscardsTheLog() {
     var state = new LogState();
     var entry = new EntryBuilder(state.getPosition());
-    entry.addFence();
+    entry.addTableDropped();
     state.apply(1, entry.seal(1), 0);
     var encoded = new ByteWriter();
     state.write(state.getPosition(), 0, encoded);
@@ -25,6 +25,6 @@ class FenceTest {
     installed.apply(2, entry.seal(2), 0);
 
     assertThat(installed.getPosition().endOffset()).isEqualTo(5);
-    assertThat(installed.isFenced()).isTrue();
+    assertThat(installed.isDropCommitted()).isTrue();
   }
 }
