@@ -300,7 +300,7 @@ class NettyEnvironmentTest {
       var notice = new ByteReader(socket.getInputStream().readAllBytes());
       assertThat(-notice.readInt()).isEqualTo(notice.getRemaining());
       assertThat(notice.readBoolean()).as("permanent").isTrue();
-      assertThat(notice.readString()).contains("protocol version 1 is not supported; expected 3");
+      assertThat(notice.readString()).contains("protocol version 1 is not supported; expected 4");
     }
     assertThat(CloseNotice.decode(new byte[] {1, 2, 'n', 'o'}))
         .hasMessage("no (the server runs release 0.2.0 or earlier)");
