@@ -11,6 +11,13 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Snapshot;
+import io.lodestar.server.bucket.epoch.Epoch;
+import io.lodestar.server.bucket.idempotency.KeyStore;
+import io.lodestar.server.bucket.log.Entries;
+import io.lodestar.server.bucket.log.LogPosition;
+import io.lodestar.server.bucket.request.Responder;
+import io.lodestar.server.bucket.session.SessionLimits;
+import io.lodestar.server.bucket.session.SessionTable;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
@@ -108,9 +115,10 @@ public final class Bucket implements StateMachine {
     changelog = new BucketChangelog(this, context.clock());
     historyGuard = new HistoryGuard(this, context);
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
-    keyStore = new KeyStore(context, table.getGroupId(bucket));
+    keyStore =
+        new KeyStore(context.loop(), context.wal(), context.keyMemory(), table.getGroupId(bucket));
     byte[] durableState = index.getDurableState();
-    if (durableState != null && !keyStore.hasBlocks(durableState)) {
+    if (durableState != null && !keyStore.hasBlocks(LogState.readManifest(durableState))) {
       LOG.error("The index of bucket {} names lost idempotency keys and will be rebuilt", this);
       index.clear();
       // Until the next flush, a restart would accept the old state if the lost numbers were in use
@@ -142,6 +150,12 @@ public final class Bucket implements StateMachine {
     adoptLoggedSchema();
     rows.updateReadiness();
     adoptLoggedDrop();
+  }
+
+  /** Returns false if {@code state}, which may be empty, names a block that the disk has lost. */
+  public static boolean hasKeyBlocks(BucketContext context, long groupId, byte[] state) {
+    return new KeyStore(context.loop(), context.wal(), context.keyMemory(), groupId)
+        .hasBlocks(LogState.readManifest(state));
   }
 
   public Changelog getChangelog() {

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.storage.index.ShardIndex;

@@ -9,6 +9,14 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.evaluation.Evaluator;
+import io.lodestar.server.bucket.evaluation.Overlay;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.request.RequestRefusal;
+import io.lodestar.server.bucket.request.Responder;
+import io.lodestar.server.bucket.session.KeyExpiry;
+import io.lodestar.server.bucket.session.SessionOverlay;
+import io.lodestar.server.bucket.writer.WriterFence;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
@@ -173,7 +181,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
             && replica.getBacklogBytes() <= MAX_BACKLOG_BYTES
             && context.evaluationMemory().checkSpace(this)
             && evaluateQueue(evaluatedBatches);
-    hasMore |= sessions.getKeys().logRenewals(entry, proposer::awaitEntry);
+    hasMore |= sessions.getKeys().logRenewals(entry, task -> proposer.awaitEntry(_ -> task.run()));
     sessions.getKeys().logCommit(state.getPosition().index(), entry);
     proposer.seal(evaluatedBatches);
     reportUnappliedBytes();

@@ -5,9 +5,13 @@ import static io.lodestar.server.bucket.DivergenceSearch.NO_DIVERGENCE;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.log.EpochStart;
+import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.replication.Replica;
+import java.util.OptionalLong;
 
-/** Proposes the entry that starts an {@link Epoch}, before an elected leader may serve. */
+/** Proposes the entry that starts an {@code Epoch}, before an elected leader may serve. */
 final class EpochStarter {
   private final BucketContext context;
   private final Replica replica;
@@ -121,10 +125,15 @@ final class EpochStarter {
     if (!cancelled) {
       EntryBuilder entry = new EntryBuilder(position);
       entry.addEpoch(
-          new Epoch(number, end.offset(), Math.min(end.offset(), divergenceOffset)),
-          keepsLog,
-          mayLackEntries(keepsLog),
-          end.log().unreliableTimes());
+          new EpochStart(
+              number,
+              end.offset(),
+              keepsLog,
+              mayLackEntries(keepsLog),
+              end.log().unreliableTimes(),
+              divergenceOffset < end.offset()
+                  ? OptionalLong.of(divergenceOffset)
+                  : OptionalLong.empty()));
       replica.propose(
           entry.seal(Math.max(context.clock().readTime().micros(), end.timestampMicros())));
     }

@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.evaluation.Evaluator;
 
 /**
  * The scratch state that a shard's leaders share, because each evaluates and seals an entry in one

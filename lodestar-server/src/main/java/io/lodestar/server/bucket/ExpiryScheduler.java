@@ -1,6 +1,10 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.idempotency.KeyAges;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.session.SessionOverlay;
+import io.lodestar.server.bucket.session.SessionTable;
 import io.lodestar.server.concurrent.StallDetector;
 import java.util.List;
 import java.util.Objects;

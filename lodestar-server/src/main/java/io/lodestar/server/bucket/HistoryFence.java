@@ -4,7 +4,7 @@ import io.lodestar.history.metadata.LogSummary;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
-/** Tells a bucket that starts a new {@link Epoch} where its history ends. */
+/** Tells a bucket that starts a new {@code Epoch} where its history ends. */
 public interface HistoryFence {
   /**
    * The exclusive end of a bucket's history, and the timestamp of its last change (0 if it has

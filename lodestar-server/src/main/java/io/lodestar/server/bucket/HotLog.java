@@ -2,6 +2,8 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.server.bucket.log.Entries;
+import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.replication.Replica;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.server.bucket.log.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;

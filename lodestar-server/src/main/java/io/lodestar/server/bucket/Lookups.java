@@ -11,6 +11,7 @@ import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowValidator;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.ReadListener;
+import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexCursor;

@@ -2,6 +2,8 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.server.bucket.request.Responder;
+import io.lodestar.server.bucket.session.SessionOverlay;
 import org.jspecify.annotations.Nullable;
 
 /** A request batch between its arrival at a leader and its response. */

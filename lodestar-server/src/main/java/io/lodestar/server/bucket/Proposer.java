@@ -2,6 +2,9 @@ package io.lodestar.server.bucket;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.server.bucket.evaluation.Overlay;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,8 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.server.bucket.evaluation.Evaluator;
+import io.lodestar.server.bucket.session.SessionOverlay;
 import java.util.ArrayDeque;
 
 /**

@@ -2,6 +2,9 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.evaluation.Overlay;
+import io.lodestar.server.bucket.evaluation.RowImage;
+import io.lodestar.server.bucket.evaluation.RowSource;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexRow;
 import java.nio.ByteBuffer;

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.server.bucket.idempotency.KeyStore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.history.UnreliableTimes.Range;
+import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.clock.ClusterClock;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;

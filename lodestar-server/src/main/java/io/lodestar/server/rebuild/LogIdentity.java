@@ -3,7 +3,7 @@ package io.lodestar.server.rebuild;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.server.bucket.Changelog;
-import io.lodestar.server.bucket.Epoch;
+import io.lodestar.server.bucket.epoch.Epoch;
 
 /** Names a bucket's log, within which an offset always means the same change. */
 record LogIdentity(String tableUuid, long groupId, int epoch, long epochHistoryEndOffset) {

@@ -8,7 +8,7 @@ import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
-import io.lodestar.server.bucket.Responder;
+import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -5,7 +5,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
-import io.lodestar.server.bucket.SessionLimits;
+import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.storage.index.ShardIndex;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;

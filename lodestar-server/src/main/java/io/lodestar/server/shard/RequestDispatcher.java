@@ -19,7 +19,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.Bucket;
-import io.lodestar.server.bucket.Responder;
+import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;

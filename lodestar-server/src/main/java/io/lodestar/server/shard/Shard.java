@@ -28,7 +28,6 @@ import io.lodestar.server.bucket.EvaluationMemory;
 import io.lodestar.server.bucket.EvaluationWorkspace;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
-import io.lodestar.server.bucket.KeyStore;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.StallDetector;
@@ -406,7 +405,7 @@ public final class Shard {
 
   /** As after damage to its log, the replica is then rebuilt from its peers. */
   private void discardIfKeysAreLost(long groupId) {
-    if (!new KeyStore(context, groupId).hasBlocks(host.readStoredLogStart(groupId))) {
+    if (!Bucket.hasKeyBlocks(context, groupId, host.readStoredLogStart(groupId))) {
       LOG.error(
           "Bucket {} has lost idempotency keys and will be rebuilt", GroupIds.format(groupId));
       host.deleteGroup(groupId);

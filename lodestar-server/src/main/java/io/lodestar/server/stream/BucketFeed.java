@@ -9,7 +9,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.core.stream.StreamFrames.EventType;
 import io.lodestar.server.bucket.Changelog;
-import io.lodestar.server.bucket.Epoch;
+import io.lodestar.server.bucket.epoch.Epoch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

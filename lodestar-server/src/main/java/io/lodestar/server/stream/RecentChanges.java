@@ -3,7 +3,7 @@ package io.lodestar.server.stream;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.server.bucket.Changelog;
-import io.lodestar.server.bucket.Epoch;
+import io.lodestar.server.bucket.epoch.Epoch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

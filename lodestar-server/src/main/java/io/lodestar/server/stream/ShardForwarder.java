@@ -9,7 +9,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.stream.StreamFrames.EventType;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
-import io.lodestar.server.bucket.Epoch;
+import io.lodestar.server.bucket.epoch.Epoch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.Replica.Command;
 import io.lodestar.server.replication.Replica.CommandBatch;

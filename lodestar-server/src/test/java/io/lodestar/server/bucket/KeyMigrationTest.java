@@ -7,6 +7,13 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.server.bucket.epoch.EpochState;
+import io.lodestar.server.bucket.idempotency.IdempotencyTable;
+import io.lodestar.server.bucket.idempotency.KeyResult;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.log.LogPosition;
+import io.lodestar.server.bucket.session.Session;
+import io.lodestar.server.bucket.session.SessionTable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +68,7 @@ class KeyMigrationTest {
     output.writeByte(version);
     LogPosition.EMPTY_LOG.write(output);
     output.writeString("");
-    Epoch.FIRST.write(output);
+    new EpochState().writeSnapshot(output);
     output.writeVarLong(9);
     output.writeLong(Long.MIN_VALUE);
     if (version == 3) {

@@ -14,6 +14,8 @@ import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.request.Responder;
+import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.server.replication.Replica;

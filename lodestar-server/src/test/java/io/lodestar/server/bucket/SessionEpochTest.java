@@ -13,8 +13,18 @@ import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.idempotency.IdempotencyTable;
+import io.lodestar.server.bucket.idempotency.KeyResult;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.log.EpochStart;
+import io.lodestar.server.bucket.log.LogPosition;
+import io.lodestar.server.bucket.session.KeyExpiry;
+import io.lodestar.server.bucket.session.KeyOverlay;
+import io.lodestar.server.bucket.session.SessionLimits;
+import io.lodestar.server.bucket.session.SessionOverlay;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,7 +54,7 @@ class SessionEpochTest {
     expireKeys();
     nowNanos = TimeUnit.SECONDS.toNanos(700);
     var entry = new EntryBuilder(state.getPosition());
-    entry.addEpoch(new Epoch(1, 0), true, false, UnreliableTimes.NONE);
+    entry.addEpoch(new EpochStart(1, 0, true, false, UnreliableTimes.NONE, OptionalLong.empty()));
     apply(entry.seal(NOW_MICROS));
 
     expireKeys();
@@ -242,7 +252,9 @@ class SessionEpochTest {
 
   private byte[] sealEpoch(long historyEndOffset, boolean keepsLog) {
     var entry = new EntryBuilder(state.getPosition());
-    entry.addEpoch(new Epoch(1, historyEndOffset), keepsLog, true, UnreliableTimes.NONE);
+    entry.addEpoch(
+        new EpochStart(
+            1, historyEndOffset, keepsLog, true, UnreliableTimes.NONE, OptionalLong.empty()));
     return entry.seal(NOW_MICROS);
   }
 

@@ -13,8 +13,20 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.idempotency.IdempotencyTable;
+import io.lodestar.server.bucket.idempotency.KeyResult;
+import io.lodestar.server.bucket.log.Entries;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.log.EpochStart;
+import io.lodestar.server.bucket.request.RequestRefusal;
+import io.lodestar.server.bucket.request.Responder;
+import io.lodestar.server.bucket.session.KeyExpiry;
+import io.lodestar.server.bucket.session.SessionLimits;
+import io.lodestar.server.bucket.session.SessionOverlay;
+import io.lodestar.server.bucket.session.SessionTable;
 import io.lodestar.server.replication.Replica;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -97,7 +109,7 @@ class SessionOverlayTest {
   @Test
   void newEpochExpiresKnownAndLostSessions() {
     commitWrite(newBatch(1, 500, 0, 0));
-    entry.addEpoch(new Epoch(1, 40), false, true, UnreliableTimes.NONE);
+    entry.addEpoch(new EpochStart(1, 40, false, true, UnreliableTimes.NONE, OptionalLong.empty()));
     commitEntry();
     assertThat(state.getPosition().endOffset()).isEqualTo(40);
     assertThat(checkBatch(newBatch(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import io.lodestar.server.bucket.log.EpochStart;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class TableDroppedTest {
@@ -20,8 +23,7 @@ class TableDroppedTest {
     state.write(state.getPosition(), 0, encoded);
 
     LogState installed = LogState.read(new ByteReader(encoded.toByteArray()), _ -> List.of());
-    entry.addEpoch(
-        new Epoch(1, 5), /* keepsLog= */ false, /* mayLackEntries= */ true, UnreliableTimes.NONE);
+    entry.addEpoch(new EpochStart(1, 5, false, true, UnreliableTimes.NONE, OptionalLong.empty()));
     installed.apply(2, entry.seal(2), 0);
 
     assertThat(installed.getPosition().endOffset()).isEqualTo(5);

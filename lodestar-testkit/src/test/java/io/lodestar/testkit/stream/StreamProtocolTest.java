@@ -11,7 +11,7 @@ import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.schema.Column;
-import io.lodestar.server.bucket.Epoch;
+import io.lodestar.server.bucket.epoch.Epoch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,183 @@
+package io.lodestar.server.bucket.evaluation;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.protocol.OperationErrors;
+import io.lodestar.core.protocol.OperationReader;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.protocol.WriterCommands;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.log.EntryBuilder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one write into its changes and its result, against the overlay and then the applied rows.
+ */
+public final class Evaluator {
+  /** The bucket that a write goes to. All of a shard's buckets of one schema share an evaluator. */
+  public record Target(Overlay overlay, RowSource rows, EntryBuilder entry) {}
+
+  private final Schema schema;
+  private final OperationReader operation;
+  private final RowReader before;
+  private final ImageWriter images;
+  private final RowImage current = new RowImage();
+
+  public Evaluator(Schema schema) {
+    this.schema = schema;
+    operation = new OperationReader(schema);
+    before = new RowReader(schema);
+    images = new ImageWriter(schema, operation);
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  /**
+   * Adds the write's changes, all or none, and its result to the entry. Returns false, having added
+   * nothing, if a row must be read from disk first.
+   */
+  public boolean evaluate(Target target, byte[] array, int offset, int length) {
+    EntryBuilder entry = target.entry();
+    ByteWriter output = entry.getChanges();
+    int outputStart = output.getLength();
+    long firstOffset = entry.getEndOffset();
+    WriteStatus status;
+    String error = "";
+    int batchIndex = -1;
+    try {
+      int count = operation.wrap(array, offset, length);
+      if (count > 1) {
+        validateBatch();
+        operation.wrap(array, offset, length);
+      }
+      status = WriteStatus.APPLIED;
+      for (int index = 0; status == WriteStatus.APPLIED && operation.next(); index++) {
+        batchIndex = count > 1 ? index : -1;
+        status = evaluateOperation(target, firstOffset + index);
+        OperationWriter.checkOperationLength(output.getLength() - outputStart);
+      }
+      if (status == WriteStatus.APPLIED) {
+        entry.addChangeCount(count);
+      }
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      status = WriteStatus.REJECTED;
+      error =
+          batchIndex < 0
+              ? String.valueOf(e.getMessage())
+              : OperationErrors.formatMessage("ops", batchIndex, e);
+    }
+    if (status != WriteStatus.APPLIED) {
+      output.truncate(outputStart);
+      target.overlay().rollBack(firstOffset);
+    }
+    if (status != null) {
+      entry.addResult(status, firstOffset, batchIndex, error);
+    }
+    return status != null;
+  }
+
+  /** Starts the disk reads that the write will need, so that they overlap with those of others. */
+  public void prefetch(Target target, byte[] array, int offset, int length) {
+    try {
+      int prefixLength = WriterCommands.getPrefixLength(array, offset, length);
+      operation.wrap(array, offset + prefixLength, length - prefixLength);
+      while (operation.next()) {
+        boolean unused = findCurrentRow(target, hashKey());
+      }
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      // The write is rejected when its turn comes.
+    }
+  }
+
+  /** Drops the last request and row, which would stay in memory until this schema's next write. */
+  public void releaseInput() {
+    operation.releaseInput();
+    before.releaseArrays();
+    current.setAbsent();
+  }
+
+  /** Runs first, so that an invalid batch is rejected whatever the outcome of its conditions. */
+  private void validateBatch() {
+    byte[] array = operation.getArray();
+    int firstStart = -1;
+    int firstEnd = -1;
+    for (int index = 0; operation.next(); index++) {
+      int start = operation.getKeyOffset();
+      int end = start + schema.getBucketKeyLength(array, start, operation.getKeyLength());
+      if (firstStart < 0) {
+        firstStart = start;
+        firstEnd = end;
+      }
+      checkArgument(
+          Arrays.equals(array, firstStart, firstEnd, array, start, end),
+          "ops[%s]: the keys of a batch must share their bucket key %s",
+          index,
+          schema.getBucketKey());
+    }
+  }
+
+  /** Returns null if the row must be read from disk first. */
+  private @Nullable WriteStatus evaluateOperation(Target target, long offset) {
+    long keyHash = hashKey();
+    if (!findCurrentRow(target, keyHash)) {
+      return null;
+    }
+    if (operation.hasConditions() && !testConditions()) {
+      return WriteStatus.CONDITION_FAILED;
+    }
+    boolean isDelete = operation.getKind() == OperationWriter.DELETE;
+    if (isDelete && !current.exists()) {
+      return WriteStatus.NOT_FOUND;
+    }
+
+    ByteWriter output = target.entry().getChanges();
+    ChangeType type =
+        isDelete ? ChangeType.DELETE : current.exists() ? ChangeType.UPDATE : ChangeType.INSERT;
+    ChangeWriter.writeHeader(output, type, current.version);
+    int sizedKeyOffset = output.getLength();
+    output.writeSizedBytes(
+        operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+    if (isDelete) {
+      output.writeSizedBytes(current.array, current.valueOffset, current.valueLength);
+    } else if (operation.getKind() == OperationWriter.UPSERT) {
+      images.writeUpsert(current, output);
+    } else {
+      images.writeUpdate(current, output);
+    }
+    target.overlay().add(keyHash, offset, isDelete, output.getArray(), sizedKeyOffset);
+    target
+        .rows()
+        .invalidate(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+    return WriteStatus.APPLIED;
+  }
+
+  private long hashKey() {
+    return Schema.hashKey(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+  }
+
+  private boolean findCurrentRow(Target target, long keyHash) {
+    byte[] array = operation.getArray();
+    return target
+            .overlay()
+            .find(keyHash, array, operation.getKeyOffset(), operation.getKeyLength(), current)
+        || target.rows().find(array, operation.getKeyOffset(), operation.getKeyLength(), current);
+  }
+
+  private boolean testConditions() {
+    if (!current.exists()) {
+      return operation.testConditions(null, current.version);
+    }
+    before.wrapKey(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+    before.wrapValue(current.array, current.valueOffset);
+    return operation.testConditions(before, current.version);
+  }
+}

@@ -1,0 +1,2 @@
+/** The results of idempotency keys. */
+package io.lodestar.server.bucket.idempotency;

@@ -1,0 +1,2 @@
+/** Client sessions, which make a retried write apply once. */
+package io.lodestar.server.bucket.session;
