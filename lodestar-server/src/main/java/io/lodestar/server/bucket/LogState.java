@@ -151,13 +151,8 @@ final class LogState {
     output.writeByte(FORMAT_VERSION);
     start.write(output);
     sessions.getKeys().write(durableKeyBlock, output);
-    for (BucketStateModule module : modules) {
-      module.writeSnapshot(output);
-      if (module == epochs) {
-        output.writeVarLong(moduleIndex);
-      }
-    }
-    output.writeVarLong(getEpoch().commonEndOffset());
+    output.writeVarLong(moduleIndex);
+    modules.forEach(module -> module.writeSnapshot(output));
   }
 
   /**
@@ -189,13 +184,14 @@ final class LogState {
     IdempotencyTable keys =
         version >= 4 ? IdempotencyTable.read(input, keyBlocks) : new IdempotencyTable();
     var state = new LogState(position, keys);
+    state.moduleIndex = version >= 6 ? input.readVarLong() : 0;
     for (BucketStateModule module : state.modules) {
       module.readSnapshot(input, version);
-      if (module == state.epochs) {
+      if (version < 6 && module == state.epochs) {
         state.moduleIndex = input.readVarLong();
       }
     }
-    if (version >= 5) {
+    if (version == 5) {
       state.epochs.readCommonEndOffset(input);
     }
     return state;

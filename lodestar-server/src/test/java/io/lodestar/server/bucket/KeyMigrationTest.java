@@ -7,7 +7,6 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
-import io.lodestar.server.bucket.epoch.EpochState;
 import io.lodestar.server.bucket.idempotency.IdempotencyTable;
 import io.lodestar.server.bucket.idempotency.KeyResult;
 import io.lodestar.server.bucket.log.EntryBuilder;
@@ -68,7 +67,8 @@ class KeyMigrationTest {
     output.writeByte(version);
     LogPosition.EMPTY_LOG.write(output);
     output.writeString("");
-    new EpochState().writeSnapshot(output);
+    output.writeVarInt(0);
+    output.writeVarLong(0);
     output.writeVarLong(9);
     output.writeLong(Long.MIN_VALUE);
     if (version == 3) {

@@ -40,14 +40,18 @@ public final class EpochState implements BucketStateModule {
   public void writeSnapshot(ByteWriter output) {
     output.writeVarInt(epoch.number());
     output.writeVarLong(epoch.historyEndOffset());
+    output.writeVarLong(epoch.commonEndOffset());
   }
 
   @Override
   public void readSnapshot(ByteReader input, int stateVersion) {
     epoch = new Epoch(input.readVarInt(), input.readVarLong());
+    if (stateVersion >= 6) {
+      readCommonEndOffset(input);
+    }
   }
 
-  /** Reads the last field of a state of format version 5. */
+  /** In a state of format version 5, this field follows all modules. */
   public void readCommonEndOffset(ByteReader input) {
     epoch = new Epoch(epoch.number(), epoch.historyEndOffset(), input.readVarLong());
   }

@@ -9,7 +9,7 @@ import io.lodestar.core.bytes.ByteWriter;
  */
 public interface BucketStateModule {
   /** The format version of the state that {@link #writeSnapshot} writes a part of. */
-  int STATE_VERSION = 5;
+  int STATE_VERSION = 6;
 
   /** Returns the kinds of {@link Entries} that this module applies. Each kind has one module. */
   int[] getRecordKinds();

@@ -46,7 +46,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public final class Entries {
-  static final int FORMAT_VERSION = 5;
+  static final int FORMAT_VERSION = 6;
   static final int MIN_FORMAT_VERSION = 1;
   public static final int HEADER_LENGTH = 33;
 
