@@ -1,6 +1,6 @@
 # A delayed HTTP commit applies late if the node does not see it as abandoned
 
-Status: open. A developer (a model) found it while fixing [the case of a closed connection](bug-late-http-commit-overwrites-reader.md).
+Status: ended. Outcome: right. A developer (a model) found it while fixing [the case of a closed connection](bug-late-http-commit-overwrites-reader.md).
 
 **Symptom.** A commit or deletion of a named reader overwrites a later one in these cases:
 
@@ -16,6 +16,6 @@ Status: open. A developer (a model) found it while fixing [the case of a closed 
 - A paused node knows only that the request arrived during the pause.
 - A new controller leader applies its predecessor's last edit late, so a failover would refuse a client's next ordinary commit.
 
-A complete fix needs a version that the client sends with each edit, which changes the HTTP protocol.
+**Fix.** Each edit names the reader's [generation](named-readers.md#generations), and a commit only advances. A late request gets status 409, however long it was delayed. The check of the connection is deleted.
 
-**Test.** `LateReaderEditIT.commitThatTheNetworkDelaysUndoesNoLaterCommit` is expected to fail.
+**Test.** `LateReaderEditIT` delays a commit, a deletion, a reset and a fence until after a later edit.

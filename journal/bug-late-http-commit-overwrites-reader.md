@@ -1,6 +1,6 @@
 # A delayed HTTP commit overwrote a named reader's later commits
 
-Status: fixed for a client that closes its connection at its timeout. [The other cases](bug-http-commit-on-open-connection-applies-late.md) are open.
+Status: fixed. [Generations](bug-http-commit-on-open-connection-applies-late.md) have since replaced the fix below and its tests.
 
 - **Found by** an independent tester (a model) of the core, also on build 4e0750cc.
 - **Symptom:** A commit timed out on a paused node, and the client went on with another node. After the pause, the reader was back at the old offset. A delayed `DELETE` likewise deleted a newer reader, and a delayed commit re-created a deleted one.

@@ -140,6 +140,7 @@ public final class CommandEndpoint implements Endpoint {
     Map<String, String> options = TextFormats.formatStreamQuery(query);
     if (query.start() == StreamQuery.Start.NAMED_READER) {
       options.put("reader", StreamQuery.READER_NAME);
+      options.put("commit", "printed");
     }
     CommandProcess process;
     if (query.follows()) {

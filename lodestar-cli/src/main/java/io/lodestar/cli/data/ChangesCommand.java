@@ -19,6 +19,11 @@ import picocli.CommandLine.Parameters;
 /** {@code lodestar changes}. */
 @Command(name = "changes", description = "Prints a table's changes, each bucket's in offset order.")
 public final class ChangesCommand implements Callable<Integer> {
+  enum CommitMode {
+    NONE,
+    PRINTED
+  }
+
   @Parameters(paramLabel = "NAME", description = "The table.")
   private String tableName = "";
 
@@ -45,9 +50,15 @@ public final class ChangesCommand implements Callable<Integer> {
   @Option(
       names = "--reader",
       paramLabel = "READER",
-      description =
-          "Resumes from the offsets committed under this name, if any, and commits what was printed and, from a pipe, read.")
+      description = "Resumes from the offsets committed under this name, if any. Needs --commit.")
   private @Nullable String readerName;
+
+  @Option(
+      names = "--commit",
+      paramLabel = "none|printed",
+      description =
+          "What --reader commits: nothing, or each change once it is written to standard output, even if the next program then discards it.")
+  private @Nullable CommitMode commitMode;
 
   @Option(
       names = "--positions",
@@ -70,18 +81,23 @@ public final class ChangesCommand implements Callable<Integer> {
     checkArgument(
         !printsPositions || output.getFormat() == OutputOptions.Format.JSONL,
         "--positions needs --format jsonl");
+    checkArgument(
+        readerName == null || commitMode != null,
+        "--reader needs --commit printed, which commits each change once it is written to standard"
+            + " output, or --commit none, after which 'lodestar readers %s --commit %s --to POSITION'"
+            + " commits a line of --positions",
+        tableName,
+        readerName);
+    checkArgument(commitMode == null || readerName != null, "--commit needs --reader");
     try (Lodestar client = clientOptions.connect();
-        var sink =
-            new PrinterSink(
-                readerName == null ? output::openPrinter : output::openSynchronousPrinter,
-                printsPositions)) {
+        var sink = new PrinterSink(output, printsPositions)) {
       new ChangeQuery(
               from,
               columns,
               follow,
               bucketOptions.getBuckets(),
               readerName,
-              /* commitsOffsets= */ true,
+              commitMode == CommitMode.PRINTED,
               includesExpired)
           .run(client.openTable(tableName), sink, ScanAdmission.WHOLE_PROCESS);
       sink.finish();

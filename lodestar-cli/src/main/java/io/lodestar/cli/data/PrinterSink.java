@@ -7,29 +7,28 @@ import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.internal.query.PositionThrottle;
 import io.lodestar.client.internal.query.ResultSink;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the results of a query to standard output. */
 final class PrinterSink implements ResultSink, AutoCloseable {
-  private final Function<List<String>, ResultPrinter> printerFactory;
+  private final OutputOptions output;
   private final @Nullable PositionThrottle positions;
   private @Nullable ResultPrinter printer;
   private boolean hasUnflushedResults;
 
   PrinterSink(OutputOptions output) {
-    this(output::openPrinter, /* printsPositions= */ false);
+    this(output, /* printsPositions= */ false);
   }
 
-  PrinterSink(Function<List<String>, ResultPrinter> printerFactory, boolean printsPositions) {
-    this.printerFactory = printerFactory;
+  PrinterSink(OutputOptions output, boolean printsPositions) {
+    this.output = output;
     positions = printsPositions ? new PositionThrottle() : null;
   }
 
   @Override
   public void begin(List<String> fieldNames) {
-    printer = printerFactory.apply(fieldNames);
+    printer = output.openPrinter(fieldNames);
   }
 
   @Override

@@ -49,17 +49,8 @@ public final class OutputOptions {
 
   /** Opens a printer on standard output. Close it to print what it has buffered. */
   public ResultPrinter openPrinter(List<String> fieldNames) {
-    return openPrinter(getStreams().out(), fieldNames);
-  }
+    OutputStream out = getStreams().out();
 
-  /**
-   * Like {@link #openPrinter}, but a flush into a pipe also waits until its consumer has read it.
-   */
-  public ResultPrinter openSynchronousPrinter(List<String> fieldNames) {
-    return openPrinter(SynchronousPipeStream.wrapIfPipe(getStreams().out()), fieldNames);
-  }
-
-  private ResultPrinter openPrinter(OutputStream out, List<String> fieldNames) {
     return switch (getFormat()) {
       case TABLE -> new TablePrinter(out, fieldNames);
       case JSONL -> new JsonLinesPrinter(out, fieldNames);

@@ -135,7 +135,8 @@ class SecureClusterIT {
 
       for (String caller : List.of("analyst", "admin")) {
         CliRun refused =
-            run(caller, "", "changes", "orders", "--reader", "pricing").expectExitCode(1);
+            run(caller, "", "changes", "orders", "--reader", "pricing", "--commit", "printed")
+                .expectExitCode(1);
         assertThat(refused.err()).contains("belongs to 'reader'");
         assertThat(refused.out()).isEmpty();
       }
@@ -154,7 +155,7 @@ class SecureClusterIT {
                 .getField("owner"))
         .containsExactly("analyst");
     assertThat(
-            run("analyst", "", "changes", "orders", "--reader", "pricing")
+            run("analyst", "", "changes", "orders", "--reader", "pricing", "--commit", "printed")
                 .expectExitCode(0)
                 .getField("op"))
         .containsExactly("insert");

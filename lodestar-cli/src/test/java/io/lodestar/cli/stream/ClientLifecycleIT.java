@@ -192,6 +192,7 @@ class ClientLifecycleIT {
             "changes",
             table.getInfo().name(),
             "--reader=cache",
+            "--commit=printed",
             "--from=snapshot",
             "--buckets",
             buckets,

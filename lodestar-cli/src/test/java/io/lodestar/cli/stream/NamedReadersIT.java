@@ -16,7 +16,6 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,17 +28,54 @@ class NamedReadersIT {
   private String servers;
 
   @Test
-  @ExpectedFailure(bug = "pipeline-discards-committed-changes", symptom = "the remaining changes")
   void readerKeepsChangesThatALongerPipelineDiscards(@TempDir Path directory) throws Exception {
     try (var cluster = ProcessCluster.start(directory, ProcessCluster.createTestSpec(1));
         var client = Lodestar.connectToCluster(cluster.getServers())) {
       servers = cluster.getServers();
       createSmallTable(client);
 
-      assertThat(runPipeline("sort | head -1")).hasSize(1);
-
-      assertThat(runPipeline("cat")).as("the remaining changes").hasSizeGreaterThanOrEqualTo(2);
+      CliRun refused = CliRun.run("", "changes", "small", "--reader=piped", "--server=" + servers);
+      assertThat(refused.expectExitCode(2).err()).contains("--commit printed", "--commit none");
+      assertThat(refused.out()).isEmpty();
+      assertThat(runPipeline("none", "sort | head -1")).hasSize(1);
+      assertThat(runPipeline("printed", "cat")).as("the remaining changes").hasSize(3);
+      assertThat(runPipeline("printed", "cat")).isEmpty();
     }
+  }
+
+  @Test
+  void resetFencesTheWorkersOfTheEarlierGeneration(@TempDir Path directory) {
+    try (var cluster = ProcessCluster.start(directory, ProcessCluster.createTestSpec(1));
+        var client = Lodestar.connectToCluster(cluster.getServers())) {
+      servers = cluster.getServers();
+      createSmallTable(client);
+      String[] read = {"changes", "small", "--reader=job", "--commit=none", "--positions"};
+      List<String> positions = runCommand(read).getField("position");
+      assertThat(runCommand("readers").getLines()).isEmpty();
+
+      assertThat(
+              runCommand("readers", "small", "--commit=job", "--to", positions.getLast())
+                  .getField("lag"))
+          .containsExactly("0");
+      assertCommitIsRefused(positions.getFirst(), "a commit cannot lower it to 0");
+      assertThat(runCommand("readers", "small", "--reset=job", "--to=earliest").getField("lag"))
+          .containsExactly("3");
+      assertCommitIsRefused(positions.getLast(), "the request is from generation 0");
+
+      String resumed = runCommand(read).getField("position").getLast();
+      runCommand("readers", "small", "--commit=job", "--to", resumed);
+      assertThat(runCommand("readers", "small", "--fence=job").getField("lag"))
+          .containsExactly("0");
+      assertCommitIsRefused(resumed, "resume it again");
+      assertThat(runCommand("changes", "small", "--reader=job", "--commit=printed").getLines())
+          .isEmpty();
+    }
+  }
+
+  private void assertCommitIsRefused(String position, String expectedMessage) {
+    CliRun run =
+        CliRun.run("", "readers", "small", "--commit=job", "--to", position, "--server", servers);
+    assertThat(run.expectExitCode(1).err()).contains(expectedMessage);
   }
 
   @Test
@@ -61,6 +97,7 @@ class NamedReadersIT {
               "changes",
               "small",
               "--reader=new",
+              "--commit=printed",
               "--from=0:4",
               "--follow",
               "--server=" + cluster.getServers());
@@ -83,10 +120,19 @@ class NamedReadersIT {
       var workload = new CounterWorkload(table);
       workload.runWrites(100);
       int firstCount = (int) workload.getChangeCount();
-      assertThat(runCommand("changes", "counters", "--reader", "job-1").getLines())
+      assertThat(
+              runCommand("changes", "counters", "--commit=printed", "--reader", "job-1").getLines())
           .hasSize(firstCount);
       assertThat(
-              runCommand("changes", "counters", "--reader", "tail", "--from", "latest").getLines())
+              runCommand(
+                      "changes",
+                      "counters",
+                      "--commit=printed",
+                      "--reader",
+                      "tail",
+                      "--from",
+                      "latest")
+                  .getLines())
           .isEmpty();
 
       workload.runWrites(100);
@@ -96,7 +142,14 @@ class NamedReadersIT {
       assertThat(runCommand("readers").getField("lag")).containsExactly("" + lag, "" + lag);
       assertThat(runCommand("readers", "counters", "--buckets").getLines()).hasSize(8);
       assertThat(
-              runCommand("changes", "counters", "--reader", "job-1", "--from", "snapshot")
+              runCommand(
+                      "changes",
+                      "counters",
+                      "--commit=printed",
+                      "--reader",
+                      "job-1",
+                      "--from",
+                      "snapshot")
                   .getLines())
           .hasSize(lag);
       assertThat(runCommand("readers", "counters", "--delete", "tail").getField("lag"))
@@ -112,8 +165,6 @@ class NamedReadersIT {
           .hasMessage("bucket 4 is outside 0..3 of table 'counters'");
       assertThatThrownBy(() -> table.getReaders().commitOffsets("a b", Map.of()))
           .hasMessageContaining("invalid reader name 'a b'");
-
-      assertOnlyConsumedOutputIsCommitted(client);
 
       String position =
           runCommand("changes", "counters", "--positions").getField("position").getLast();
@@ -145,14 +196,6 @@ class NamedReadersIT {
         .contains(expected);
   }
 
-  /** The output fits into the pipe and into one read of head, so no write fails. */
-  private void assertOnlyConsumedOutputIsCommitted(Lodestar client) throws Exception {
-    createSmallTable(client);
-    assertThat(runPipeline("{ head -1; sleep 0.5; }")).hasSize(1);
-    assertThat(runPipeline("head -3")).hasSize(3);
-    assertThat(runPipeline("cat")).isEmpty();
-  }
-
   private static void createSmallTable(Lodestar client) {
     Table table =
         client.createTable(
@@ -165,7 +208,7 @@ class NamedReadersIT {
   }
 
   /** Pipes the changes of a named reader into {@code consumer}, and returns the lines it prints. */
-  private List<String> runPipeline(String consumer) throws Exception {
+  private List<String> runPipeline(String commitMode, String consumer) throws Exception {
     String java = ProcessHandle.current().info().command().orElseThrow();
     Process shell =
         new ProcessBuilder(
@@ -183,6 +226,7 @@ class NamedReadersIT {
                 "changes",
                 "small",
                 "--reader=piped",
+                "--commit=" + commitMode,
                 "--server=" + servers)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();

@@ -1,5 +1,6 @@
 package io.lodestar.client.stream;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets that a table's readers have committed under their names. Committing after processing
- * gives at-least-once delivery across restarts; see {@link StreamStart.Committed}. Readers of
+ * gives at-least-once delivery across restarts; see {@link StreamStart.Committed}. Workers of
  * different buckets may share a name. A name belongs to the caller that first commits to it, and no
  * other may resume it or commit. Every call needs a controller majority.
+ *
+ * <p>A reader has a generation, which is 0 until it is first fenced, reset, deleted or given to
+ * another owner. A stream that resumes it carries the generation in its positions, and a commit
+ * from any other generation fails with {@link io.lodestar.client.ErrorCode#FAILED_PRECONDITION}.
  */
 public interface NamedReaders {
   /**
@@ -45,15 +50,36 @@ public interface NamedReaders {
   }
 
   /**
-   * Stores the next offsets, such as {@link ChangeStream#getPositions}. They may move backward, but
-   * not beyond a bucket's end. Plain offsets therefore need their buckets' leaders.
+   * Stores the next offsets of some buckets, such as {@link ChangeStream#getPositions}. It fails if
+   * one is below the committed offset, or beyond its bucket's end. Plain offsets therefore need
+   * their buckets' leaders.
    */
   void commitOffsets(String name, Map<Integer, Long> offsets);
 
-  /** Concurrent commits of one bucket apply in any order. */
+  /** Of concurrent commits of one bucket, one that a higher one overtakes fails. */
   CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets);
 
-  /** Returns a reader's committed offsets by bucket; none if the name is unknown. */
+  /**
+   * Fences the reader's workers, and returns its offsets in the new generation. Call it once before
+   * starting the workers that replace them. It creates an unknown reader.
+   */
+  @CanIgnoreReturnValue
+  TablePosition startGeneration(String name);
+
+  CompletableFuture<TablePosition> startGenerationAsync(String name);
+
+  /**
+   * Like {@link #startGeneration}, but also moves the buckets of {@code position} to its offsets,
+   * which may be lower. An administrator may reset any reader.
+   */
+  @CanIgnoreReturnValue
+  TablePosition resetOffsets(String name, TablePosition position);
+
+  /** Like {@link #resetOffsets}, but fails unless the reader is in {@code expectedGeneration}. */
+  CompletableFuture<TablePosition> resetOffsetsAsync(
+      String name, long expectedGeneration, TablePosition position);
+
+  /** Returns a reader's generation and committed offsets; no offsets if the name is unknown. */
   TablePosition findOffsets(String name);
 
   CompletableFuture<TablePosition> findOffsetsAsync(String name);

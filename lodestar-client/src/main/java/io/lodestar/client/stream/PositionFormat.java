@@ -20,7 +20,8 @@ final class PositionFormat {
       Pattern.compile(
           "(?<bucket>\\d{1,9}):(?<offset>-1|\\d{1,18})"
               + "|table:(?<table>\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12})"
-              + "|epoch(\\.(?<epochBucket>\\d{1,9}))?:(?<epoch>\\d{1,9})");
+              + "|epoch(\\.(?<epochBucket>\\d{1,9}))?:(?<epoch>\\d{1,9})"
+              + "|generation:(?<generation>\\d{1,18})");
 
   private PositionFormat() {}
 
@@ -37,6 +38,9 @@ final class PositionFormat {
       epochs.values().removeIf(defaultEpoch::equals);
     }
     epochs.forEach((bucket, epoch) -> text.add("epoch." + bucket + ":" + epoch));
+    if (position.getGeneration() != 0) {
+      text.add("generation:" + position.getGeneration());
+    }
     return text.toString();
   }
 
@@ -45,6 +49,7 @@ final class PositionFormat {
     Map<Integer, Integer> epochs = new TreeMap<>();
     UUID tableUuid = null;
     Integer defaultEpoch = null;
+    Long generation = null;
     for (String element : Splitter.on(',').trimResults().split(text)) {
       Matcher matcher = ELEMENT.matcher(element);
       checkArgument(
@@ -56,6 +61,9 @@ final class PositionFormat {
       } else if (matcher.group("table") != null) {
         checkArgument(tableUuid == null, "the position names two tables");
         tableUuid = UUID.fromString(matcher.group("table"));
+      } else if (matcher.group("generation") != null) {
+        checkArgument(generation == null, "the position has two generations");
+        generation = Long.valueOf(matcher.group("generation"));
       } else if (matcher.group("epochBucket") != null) {
         int bucket = Integer.parseInt(matcher.group("epochBucket"));
         Integer previous = epochs.put(bucket, Integer.valueOf(matcher.group("epoch")));
@@ -70,6 +78,7 @@ final class PositionFormat {
         epochs.putIfAbsent(bucket, defaultEpoch);
       }
     }
-    return TablePosition.of(tableUuid, offsets, epochs);
+    return TablePosition.of(tableUuid, offsets, epochs)
+        .withGeneration(generation == null ? 0 : generation);
   }
 }

@@ -36,6 +36,7 @@ public final class TablePosition extends AbstractMap<Integer, Long>
   private final @Nullable UUID tableUuid;
   private final TreeMap<Integer, Long> offsets = new TreeMap<>();
   private final TreeMap<Integer, Integer> epochs = new TreeMap<>();
+  private long generation;
 
   private TablePosition(
       @Nullable UUID tableUuid, Map<Integer, Long> offsets, Map<Integer, Integer> epochs) {
@@ -82,6 +83,24 @@ public final class TablePosition extends AbstractMap<Integer, Long>
     return tableUuid;
   }
 
+  /** Returns the next offset of each bucket. */
+  public SortedMap<Integer, Long> getOffsets() {
+    return Collections.unmodifiableSortedMap(offsets);
+  }
+
+  /** Returns the generation of the named reader that this position continues, or 0. */
+  public long getGeneration() {
+    return generation;
+  }
+
+  /** Returns this position for a commit in {@code newGeneration}; see {@link NamedReaders}. */
+  public TablePosition withGeneration(long newGeneration) {
+    checkArgument(newGeneration >= 0, "generation=%s is negative", newGeneration);
+    TablePosition result = of(tableUuid, offsets, epochs);
+    result.generation = newGeneration;
+    return result;
+  }
+
   /** Returns the epoch in which each bucket's offset was observed, where that is known. */
   public Map<Integer, Integer> getEpochs() {
     return Collections.unmodifiableMap(epochs);
@@ -94,7 +113,7 @@ public final class TablePosition extends AbstractMap<Integer, Long>
 
   /** Replaces the offsets of the buckets in {@code newOffsets}, and keeps their epochs. */
   public TablePosition withOffsets(Map<Integer, Long> newOffsets) {
-    TablePosition result = of(tableUuid, offsets, epochs);
+    TablePosition result = withGeneration(generation);
     result.offsets.putAll(newOffsets);
     return result;
   }
@@ -103,7 +122,7 @@ public final class TablePosition extends AbstractMap<Integer, Long>
   public TablePosition selectBuckets(Collection<Integer> buckets) {
     Map<Integer, Long> selected = new TreeMap<>();
     buckets.forEach(bucket -> selected.computeIfAbsent(bucket, offsets::get));
-    return of(tableUuid, selected, epochs);
+    return of(tableUuid, selected, epochs).withGeneration(generation);
   }
 
   /** Returns the buckets of both positions. Where both have a bucket, {@code other} wins. */
@@ -117,6 +136,7 @@ public final class TablePosition extends AbstractMap<Integer, Long>
     result.offsets.putAll(other.offsets);
     result.epochs.keySet().removeAll(other.offsets.keySet());
     result.epochs.putAll(other.epochs);
+    result.generation = other.generation != 0 ? other.generation : generation;
     return result;
   }
 
@@ -137,7 +157,10 @@ public final class TablePosition extends AbstractMap<Integer, Long>
     // Epoch 0 of a legacy position stands for the table's first epoch.
     int firstEpoch = EpochHistory.getFirstEpoch(table);
     return of(
-        table.uuid(), offsets, Maps.transformValues(epochs, epoch -> Math.max(epoch, firstEpoch)));
+            table.uuid(),
+            offsets,
+            Maps.transformValues(epochs, epoch -> Math.max(epoch, firstEpoch)))
+        .withGeneration(generation);
   }
 
   /** Returns text such as {@code 0:12,1:7,table:UUID,epoch:0}, which {@link #parse} accepts. */

@@ -37,6 +37,7 @@ public final class ChangeQueryChecks {
           boolean usesReader = drawChance(random, 0.2);
           if (usesReader) {
             arguments.add("--reader=command" + random.nextInt(Integer.MAX_VALUE));
+            arguments.add("--commit=printed");
           }
           String output = table.runCommand(random, arguments);
           if (usesReader) {

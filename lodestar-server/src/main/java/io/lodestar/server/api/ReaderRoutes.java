@@ -3,7 +3,10 @@ package io.lodestar.server.api;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.query.Positions;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.stream.NamedReaderClient;
 import io.lodestar.client.internal.stream.PositionVerifier;
@@ -11,7 +14,6 @@ import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.json.JsonRequestParser;
-import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcContext;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.stream.ReaderRpcs;
@@ -21,10 +23,10 @@ import io.lodestar.server.http.HttpException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ReaderRoutes {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final String GENERATION = "generation";
 
   private final NodeContext node;
   private final JsonExchanges exchanges;
@@ -63,30 +66,44 @@ final class ReaderRoutes {
           TablePosition parsed =
               TablePosition.parse(JsonRequestParser.parseStringField(body, "position"));
           checkArgument(!parsed.isEmpty(), "the position has no BUCKET:OFFSET");
-          TableContext context = getContext(table);
-          TablePosition position =
-              context.getClient().await(() -> PositionVerifier.verifyCommit(context, parsed));
+          TablePosition position = verifyPosition(table, parsed);
           editReader(
               call,
               ReaderRpcs.COMMIT,
-              version ->
-                  new ReaderRpcs.Commit(
-                      TableReference.of(table.getInfo()),
-                      readerName,
-                      position,
-                      position.getEpochs(),
-                      version));
+              new ReaderRpcs.Commit(
+                  TableReference.of(table.getInfo()),
+                  readerName,
+                  position.getGeneration(),
+                  NamedReaderClient.toOffsets(position),
+                  /* onBehalfOf= */ null));
           return Map.of("position", position.toString());
         });
   }
 
+  void fenceReader(HttpCall call, Table table, String readerName) throws IOException {
+    call.checkQueryParameters(GENERATION);
+    TableApi.sendValue(call, startGeneration(call, table, readerName, ReaderRpcs.Offsets.NONE));
+  }
+
+  void resetReader(HttpCall call, Table table, String readerName) throws IOException {
+    exchanges.serveBody(
+        call,
+        (body, _) -> {
+          TablePosition start =
+              Positions.findStart(table, JsonRequestParser.parseStringField(body, "position"));
+          return startGeneration(
+              call, table, readerName, NamedReaderClient.toOffsets(verifyPosition(table, start)));
+        },
+        GENERATION);
+  }
+
   void deleteReader(HttpCall call, Table table, String readerName) throws IOException {
-    call.checkQueryParameters();
+    call.checkQueryParameters(GENERATION);
     editReader(
         call,
         ReaderRpcs.DELETE,
-        version ->
-            new ReaderRpcs.Deletion(TableReference.of(table.getInfo()), readerName, version));
+        new ReaderRpcs.Deletion(
+            TableReference.of(table.getInfo()), readerName, parseGeneration(call)));
     TableApi.sendValue(call, Map.of());
   }
 
@@ -100,21 +117,43 @@ final class ReaderRoutes {
             new ReaderRpcs.Selection(TableReference.of(table.getInfo()), readerName));
   }
 
-  /** Repeats an edit whose outcome is unknown. Its version keeps it from applying twice. */
-  private <Q> void editReader(
-      HttpCall call, RpcMethod<Q, ReaderRpcs.EditResult> method, LongFunction<Q> newRequest) {
+  private Map<String, Object> startGeneration(
+      HttpCall call, Table table, String readerName, ReaderRpcs.Offsets offsets) {
+    var reset =
+        new ReaderRpcs.Reset(
+            TableReference.of(table.getInfo()),
+            readerName,
+            parseGeneration(call),
+            UUID.randomUUID(),
+            offsets,
+            /* onBehalfOf= */ null);
+    TablePosition position =
+        new NamedReaderClient(getContext(table))
+            .toPosition(editReader(call, ReaderRpcs.RESET, reset));
+    return Map.of("position", position.toString(), GENERATION, position.getGeneration());
+  }
+
+  private static TablePosition verifyPosition(Table table, TablePosition position) {
+    TableContext context = getContext(table);
+    return context.getClient().await(() -> PositionVerifier.verifyCommit(context, position));
+  }
+
+  /** The client names the generation, so a request that arrives late cannot end a newer one. */
+  private static long parseGeneration(HttpCall call) {
+    String text = call.getQueryParameter(GENERATION).orElse("0");
+    Long generation = Longs.tryParse(text);
+    checkArgument(generation != null, "generation=%s is invalid; expected a number", text);
+    return generation;
+  }
+
+  /** Repeats an edit whose outcome is unknown. No edit applies twice. */
+  @CanIgnoreReturnValue
+  private <Q, R> R editReader(HttpCall call, RpcMethod<Q, R> method, Q request) {
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
     HttpException unknown = null;
-    Q request = null;
     for (int attempt = 1; ; attempt++) {
       try {
-        if (request == null) {
-          request = newRequest.apply(fetchBaseVersion(call));
-        }
-        if (callController(call, method, request).applied()) {
-          return;
-        }
-        break;
+        return callController(call, method, request);
       } catch (HttpException e) {
         if (e.getStatus() != 504
             || attempt == MAX_ATTEMPT_COUNT
@@ -124,18 +163,6 @@ final class ReaderRoutes {
         unknown = e;
       }
     }
-    // An earlier attempt may have applied before the conflicting edit.
-    throw new HttpException(504, "the reader was edited concurrently; repeat the request");
-  }
-
-  /** Returns a version that precedes the edits that the client makes after it abandons the call. */
-  private long fetchBaseVersion(HttpCall call) {
-    long version = callController(call, ReaderRpcs.GET_VERSION, Empty.INSTANCE).version();
-    if (call.isAbandoned()) {
-      throw new HttpException(
-          503, "the request was delayed and the client has closed the connection; repeat it");
-    }
-    return version;
   }
 
   private <Q, R> R callController(HttpCall call, RpcMethod<Q, R> method, Q request) {
@@ -154,6 +181,7 @@ final class ReaderRoutes {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("name", reader.name());
     fields.put("position", reader.position().toString());
+    fields.put(GENERATION, reader.position().getGeneration());
     fields.put("lag", reader.countLag());
     fields.put("committed_at", reader.commitTime());
     fields.put("owner", reader.owner());

@@ -89,6 +89,8 @@ public final class TableApi {
                     .toList()));
       } else if (path.size() == 3 && path.get(1).equals("readers")) {
         routeReaderRequest(call, path.getFirst(), path.getLast());
+      } else if (path.size() == 4 && path.get(1).equals("readers")) {
+        routeReaderAction(call, path.getFirst(), path.get(2), path.getLast());
       } else {
         routeTableRequest(call, path.getFirst(), String.join("/", path.subList(1, path.size())));
       }
@@ -145,6 +147,19 @@ public final class TableApi {
           name,
           (_, table) -> readers.deleteReader(call, table, readerName));
     }
+  }
+
+  private void routeReaderAction(HttpCall call, String name, String readerName, String action)
+      throws IOException {
+    Route<Table> route =
+        switch (action) {
+          case "fence" -> (_, table) -> readers.fenceReader(call, table, readerName);
+          case "reset" -> (_, table) -> readers.resetReader(call, table, readerName);
+          default ->
+              throw new HttpException(
+                  404, "unknown action '" + action + "'; expected fence or reset");
+        };
+    serve(call, "POST", Permission.READ, name, route);
   }
 
   private void serve(

@@ -62,15 +62,6 @@ public final class HttpCall {
     return exchange.getMinArrivalNanos();
   }
 
-  /**
-   * Returns whether the request was {@linkplain RequestDelays delayed} and its client has closed
-   * the connection, as after a timeout. Without a delay, a close may be the half-close of a client
-   * that awaits the response.
-   */
-  public boolean isAbandoned() {
-    return exchange.isAbandoned();
-  }
-
   public String getMethod() {
     return exchange.getMethod();
   }

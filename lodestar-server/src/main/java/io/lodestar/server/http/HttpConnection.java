@@ -8,7 +8,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
@@ -69,9 +68,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   /** The earliest arrival time of each queued request. */
   private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
 
-  /** Used by the thread that serves the requests. */
-  private final RequestDelays delays;
-
   /** Guards {@link #messages}, {@link #pauses} and {@link #inputEnded}. */
   private final ReentrantLock inputLock = new ReentrantLock();
 
@@ -88,7 +84,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
       ArrivalClock arrivalClock,
       long minConnectNanos) {
     emptyMark = arrivalClock.markConnection(minConnectNanos);
-    delays = new RequestDelays(emptyMark.nanos());
+
     this.arrivalClock = arrivalClock;
     this.channel = channel;
     this.limiter = limiter;
@@ -168,22 +164,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
 
   /** Returns the earliest time at which the request just read may have arrived. */
   long takeArrivalNanos() {
-    long minArrivalNanos = arrivalNanos.remove();
-    delays.startRequest(minArrivalNanos, System.nanoTime());
-    return minArrivalNanos;
-  }
-
-  /** See {@link HttpCall#isAbandoned}. */
-  boolean isRequestAbandoned() {
-    if (!delays.isRequestDelayed(System.nanoTime())) {
-      return false;
-    }
-    try {
-      return CompletableFuture.supplyAsync(this::isClosedByClient, channel.eventLoop()).join();
-    } catch (RejectedExecutionException e) {
-      // The event loop has terminated, and has closed the channel.
-      return true;
-    }
+    return arrivalNanos.remove();
   }
 
   /** Returns once the socket has taken {@code message}. A failure closes the connection. */
@@ -297,15 +278,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     } finally {
       inputLock.unlock();
     }
-  }
-
-  /** Runs on the event loop. The kernel knows of a close before the loop has read up to it. */
-  private boolean isClosedByClient() {
-    return !channel.isOpen()
-        || ((DuplexChannel) channel).isInputShutdown()
-        || NativeSocketOptions.readTcpInfo(getSocketChannel())
-            .filter(info -> !info.isEstablished())
-            .isPresent();
   }
 
   private SocketChannel getSocketChannel() {

@@ -102,10 +102,6 @@ final class HttpExchange implements AutoCloseable {
     connection.checkHeadBytes();
   }
 
-  boolean isAbandoned() {
-    return connection.isRequestAbandoned();
-  }
-
   long getMinArrivalNanos() {
     return minArrivalNanos;
   }

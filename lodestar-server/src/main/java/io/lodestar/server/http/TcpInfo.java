@@ -7,9 +7,6 @@ import java.time.Duration;
 record TcpInfo(ByteBuffer bytes) {
   static final int LENGTH = 60;
 
-  private static final int TCP_ESTABLISHED = 1;
-
-  private static final int STATE_OFFSET = 0;
   private static final int RETRANSMITS_OFFSET = 2;
   private static final int PROBES_OFFSET = 3;
   private static final int BACKOFF_OFFSET = 4;
@@ -33,11 +30,6 @@ record TcpInfo(ByteBuffer bytes) {
   boolean isWindowClosed(Duration timeout) {
     return getCount(BACKOFF_OFFSET) > 0
         && bytes.getInt(LAST_DATA_SENT_OFFSET) >= timeout.toMillis();
-  }
-
-  /** Is false once the peer's FIN or RST has arrived, even if it follows unread input. */
-  boolean isEstablished() {
-    return bytes.get(STATE_OFFSET) == TCP_ESTABLISHED;
   }
 
   private int getCount(int offset) {

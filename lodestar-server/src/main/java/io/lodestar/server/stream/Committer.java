@@ -1,11 +1,15 @@
 package io.lodestar.server.stream;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.schema.Limits;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The caller of a named reader's commit. It is part of the replicated command, because two first
@@ -22,6 +26,30 @@ record Committer(String name, boolean isNode, boolean isAdmin) {
   static Committer of(Caller caller, String tableName) {
     return new Committer(
         caller.name(), caller.isNode(), caller.hasPermission(Permission.ADMIN, tableName));
+  }
+
+  /**
+   * Returns the caller named {@code otherName} if that is not null. Only a node may act for one.
+   */
+  Committer actFor(@Nullable String otherName) {
+    if (otherName == null) {
+      return this;
+    }
+    if (!isNode) {
+      throw new RpcException(
+          RpcError.PERMISSION_DENIED,
+          "caller '%s' is not a node, and may not act for '%s'".formatted(name, otherName));
+    }
+    checkName(otherName);
+    return new Committer(otherName, /* isNode= */ false, /* isAdmin= */ false);
+  }
+
+  static void checkName(String ownerName) {
+    checkArgument(
+        !ownerName.isEmpty() && ownerName.length() <= Limits.MAX_NAME_LENGTH,
+        "the owner's name has %s characters; expected 1..%s",
+        ownerName.length(),
+        Limits.MAX_NAME_LENGTH);
   }
 
   static Committer read(ByteReader input) {

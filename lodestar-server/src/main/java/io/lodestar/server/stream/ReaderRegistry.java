@@ -8,17 +8,16 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcContext;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import io.lodestar.core.schema.Limits;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.ReaderRpcs;
-import io.lodestar.core.stream.ReaderRpcs.EditResult;
 import io.lodestar.core.stream.ReaderRpcs.ReaderList;
+import io.lodestar.core.stream.ReaderRpcs.ReaderLookup;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,19 +40,16 @@ public final class ReaderRegistry implements ControllerModule {
   @Override
   public void start(ControllerContext newContext) {
     context = newContext;
-    // A stale version would only cause a conflict, so this confirms no leadership.
-    newContext.registerLeaderRpc(
-        ReaderRpcs.GET_VERSION,
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                new ReaderRpcs.RegistryVersion(readers.getVersion())));
     newContext.registerLeaderRpc(ReaderRpcs.COMMIT, this::commitOffsets);
-    newContext.registerLeaderRpc(ReaderRpcs.LIST, this::listReaders);
+    newContext.registerLeaderRpc(ReaderRpcs.RESET, this::resetOffsets);
+    newContext.registerLeaderRpc(ReaderRpcs.FIND, this::findReader);
     newContext.registerLeaderRpc(
         ReaderRpcs.LIST_PAGE,
         (request, call) ->
             queryReaders(
-                request.table(), call, id -> readers.listReaders(id, request.afterName())));
+                request.table(),
+                call,
+                id -> new ReaderList(readers.listReaders(id, request.afterName()))));
     newContext.registerLeaderRpc(ReaderRpcs.RESUME, this::resumeReader);
     newContext.registerLeaderRpc(ReaderRpcs.SET_OWNER, this::setOwner);
     newContext.registerLeaderRpc(ReaderRpcs.DELETE, this::deleteReader);
@@ -64,8 +60,11 @@ public final class ReaderRegistry implements ControllerModule {
 
   @Override
   public Object applyCommand(byte[] command) {
-    return new EditResult(
-        readers.applyEdit(command, id -> getContext().getMetadata().findTable(id) != null));
+    ReaderCommand decoded = ReaderCommand.decode(command);
+    readers.applyEdit(decoded, id -> getContext().getMetadata().findTable(id) != null);
+    return decoded.edit() instanceof ReaderCommand.Reset
+        ? readers.findReader(decoded.tableId(), decoded.name())
+        : Empty.INSTANCE;
   }
 
   @Override
@@ -89,10 +88,30 @@ public final class ReaderRegistry implements ControllerModule {
     readers.installSnapshot(snapshot);
   }
 
-  private CompletableFuture<EditResult> commitOffsets(ReaderRpcs.Commit request, RpcContext call) {
-    TableInfo table = resolveTable(request.table(), call, Permission.READ);
-    ReaderRpcs.checkReaderName(request.name());
-    request
+  private CompletableFuture<Empty> commitOffsets(ReaderRpcs.Commit request, RpcContext call) {
+    ReaderCommand.Commit commit =
+        toCommit(request.table(), request.offsets(), request.onBehalfOf(), call);
+    return proposeEdit(request.table(), request.name(), request.generation(), commit);
+  }
+
+  private CompletableFuture<ReaderLookup> resetOffsets(ReaderRpcs.Reset request, RpcContext call) {
+    var reset =
+        new ReaderCommand.Reset(
+            request.requestId().getLeastSignificantBits(),
+            toCommit(request.table(), request.offsets(), request.onBehalfOf(), call));
+    return getContext()
+        .propose(
+            ReaderCommand.encode(request.table().id(), request.name(), request.generation(), reset),
+            ReaderLookup.class);
+  }
+
+  private ReaderCommand.Commit toCommit(
+      TableReference reference,
+      ReaderRpcs.Offsets offsets,
+      @Nullable String onBehalfOf,
+      RpcContext call) {
+    TableInfo table = resolveTable(reference, call, Permission.READ);
+    offsets
         .offsets()
         .forEach(
             (bucket, offset) -> {
@@ -100,78 +119,73 @@ public final class ReaderRegistry implements ControllerModule {
               checkArgument(offset >= 0, "offset %s of bucket %s is negative", offset, bucket);
               checkArgument(
                   offset < Long.MAX_VALUE, "offset %s of bucket %s is too large", offset, bucket);
-              int epoch = request.epochs().getOrDefault(bucket, 0);
+              int epoch = offsets.epochs().getOrDefault(bucket, 0);
               checkArgument(
                   epoch >= 0 && epoch < Integer.MAX_VALUE,
                   "epoch %s of bucket %s is out of range",
                   epoch,
                   bucket);
+              long timestamp = offsets.timestamps().getOrDefault(bucket, 0L);
+              checkArgument(
+                  timestamp > StoredReader.NO_TIMESTAMP
+                      && timestamp < Long.MAX_VALUE + StoredReader.NO_TIMESTAMP,
+                  "timestamp %s of bucket %s is out of range",
+                  timestamp,
+                  bucket);
             });
-    long nowMicros = getContext().getEventLoop().getCurrentTimeMicros();
-    var committer = Committer.of(call.caller(), table.name());
-    return getContext()
-        .propose(
-            ReaderState.encodeCommit(request, table.bucketCount(), committer, nowMicros),
-            EditResult.class)
-        .thenApply(result -> new EditResult(result.applied() || readers.hasApplied(request)));
+    return new ReaderCommand.Commit(
+        Committer.of(call.caller(), table.name()).actFor(onBehalfOf),
+        table.bucketCount(),
+        getContext().getEventLoop().getCurrentTimeMicros(),
+        offsets);
   }
 
-  private CompletableFuture<ReaderList> listReaders(ReaderRpcs.Selection request, RpcContext call) {
+  private CompletableFuture<ReaderLookup> findReader(
+      ReaderRpcs.Selection request, RpcContext call) {
     checkArgument(request.name() != null, "the reader's name is missing");
-    return queryReaders(
-        request.table(), call, id -> readers.findReader(id, request.name()).stream().toList());
+    return queryReaders(request.table(), call, id -> readers.findReader(id, request.name()));
   }
 
-  private CompletableFuture<ReaderList> queryReaders(
-      TableReference table, RpcContext call, IntFunction<List<ReaderRpcs.ReaderOffsets>> query) {
+  private <T> CompletableFuture<T> queryReaders(
+      TableReference table, RpcContext call, IntFunction<T> query) {
     return getContext()
         .confirmLeadership()
-        .thenApply(
-            _ -> new ReaderList(query.apply(resolveTable(table, call, Permission.READ).id())));
+        .thenApply(_ -> query.apply(resolveTable(table, call, Permission.READ).id()));
   }
 
-  private CompletableFuture<ReaderList> resumeReader(
+  private CompletableFuture<ReaderLookup> resumeReader(
       ReaderRpcs.Selection request, RpcContext call) {
-    return listReaders(request, call)
+    return findReader(request, call)
         .thenApply(
-            list -> {
-              var committer =
-                  Committer.of(
-                      call.caller(), resolveTable(request.table(), call, Permission.READ).name());
-              list.readers()
-                  .forEach(reader -> committer.checkAccess(reader.name(), reader.owner()));
-              return list;
+            lookup -> {
+              if (lookup.reader() != null) {
+                Committer.of(
+                        call.caller(), resolveTable(request.table(), call, Permission.READ).name())
+                    .checkAccess(request.name(), lookup.reader().owner());
+              }
+              return lookup;
             });
   }
 
-  private CompletableFuture<EditResult> setOwner(ReaderRpcs.OwnerChange request, RpcContext call) {
+  private CompletableFuture<Empty> setOwner(ReaderRpcs.OwnerChange request, RpcContext call) {
     resolveTable(request.table(), call, Permission.ADMIN);
-    ReaderRpcs.checkReaderName(request.name());
-    int ownerLength = request.owner().length();
-    checkArgument(
-        ownerLength >= 1 && ownerLength <= Limits.MAX_NAME_LENGTH,
-        "the owner's name has %s characters; expected 1..%s",
-        ownerLength,
-        Limits.MAX_NAME_LENGTH);
-    return getContext()
-        .propose(ReaderState.encodeOwnerChange(request), EditResult.class)
-        .thenApply(
-            result ->
-                new EditResult(
-                    result.applied()
-                        || readers
-                            .findReader(request.table().id(), request.name())
-                            .filter(reader -> reader.owner().equals(request.owner()))
-                            .isPresent()));
+    Committer.checkName(request.owner());
+    var change =
+        new ReaderCommand.OwnerChange(
+            request.requestId().getLeastSignificantBits(), request.owner());
+    return proposeEdit(request.table(), request.name(), request.generation(), change);
   }
 
-  private CompletableFuture<EditResult> deleteReader(ReaderRpcs.Deletion request, RpcContext call) {
-    TableInfo table = resolveTable(request.table(), call, Permission.ADMIN);
-    ReaderRpcs.checkReaderName(request.name());
+  private CompletableFuture<Empty> deleteReader(ReaderRpcs.Deletion request, RpcContext call) {
+    resolveTable(request.table(), call, Permission.ADMIN);
+    return proposeEdit(
+        request.table(), request.name(), request.generation(), new ReaderCommand.Deletion());
+  }
+
+  private CompletableFuture<Empty> proposeEdit(
+      TableReference table, String name, long generation, ReaderCommand.Edit edit) {
     return getContext()
-        .propose(
-            ReaderState.encodeDeletion(table.id(), request.name(), request.baseVersion()),
-            EditResult.class);
+        .propose(ReaderCommand.encode(table.id(), name, generation, edit), Empty.class);
   }
 
   private ReaderRpcs.LagList computeLags(ReaderRpcs.EndOffsets request) {

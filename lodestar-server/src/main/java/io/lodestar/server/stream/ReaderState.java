@@ -1,8 +1,5 @@
 package io.lodestar.server.stream;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
-
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.bytes.ByteReader;
@@ -10,19 +7,24 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.core.stream.ReaderRpcs.ReaderLookup;
 import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
+import io.lodestar.server.stream.ReaderCommand.Commit;
+import io.lodestar.server.stream.ReaderCommand.Deletion;
+import io.lodestar.server.stream.ReaderCommand.OwnerChange;
+import io.lodestar.server.stream.ReaderCommand.Reset;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated offsets of named readers, with the commands that edit them. docs/formats/stream.md
- * has the encoding.
+ * The replicated offsets and generations of named readers. docs/formats/stream.md has the encoding.
  */
 final class ReaderState {
   /** Bounds the snapshot, which the controller holds in memory and in its log. */
@@ -33,72 +35,36 @@ final class ReaderState {
   /** A listed offset takes about 200 B of heap on each side of the call. */
   private static final int PAGE_OFFSET_COUNT = 4096;
 
-  private static final int FORMAT_VERSION = 3;
+  private record ReaderKey(int tableId, String name) {}
+
+  private final TreeMap<Integer, TreeMap<String, StoredReader>> readersByTable = new TreeMap<>();
 
   /**
-   * The version of release 0.2.0. Its readers have no owner, and their offsets count as those of
-   * epoch 0.
+   * The generations of the last {@link #MAX_READER_COUNT} deleted readers, oldest first, which keep
+   * their workers from creating them again. Any other unknown name has generation 0.
    */
-  private static final int LEGACY_FORMAT_VERSION = 2;
+  private final SequencedMap<ReaderKey, Long> deletedGenerations = new LinkedHashMap<>();
 
-  private static final int COMMIT = 1;
-  private static final int DELETE = 2;
-  private static final int SET_OWNER = 3;
-  private static final long NO_OFFSET = -1;
-  private static final int NO_EPOCH = -1;
-
-  /** By bucket: the offset, its epoch, and the registry's version at its last change. */
-  private record Reader(
-      String owner, long[] offsets, int[] epochs, long[] versions, long commitTimeMicros) {
-    boolean hasChangedSince(long baseVersion) {
-      return Arrays.stream(versions).anyMatch(last -> last > baseVersion);
-    }
-
-    long countLag(Map<Integer, Long> endOffsets) {
-      return endOffsets.entrySet().stream()
-          .filter(end -> offsets[end.getKey()] != NO_OFFSET)
-          .mapToLong(end -> Math.max(0, end.getValue() - offsets[end.getKey()]))
-          .sum();
-    }
-  }
-
-  private final TreeMap<Integer, TreeMap<String, Reader>> readersByTable = new TreeMap<>();
+  /** Numbers the generations of all readers, so that no name has one twice. */
   private long version;
+
+  /** For commands before format version 4. */
   private long lastDeletionVersion;
 
-  long getVersion() {
-    return version;
-  }
-
-  Optional<ReaderOffsets> findReader(int tableId, String name) {
-    return Optional.ofNullable(readersByTable.get(tableId))
-        .map(readers -> readers.get(name))
-        .map(reader -> describeReader(name, reader));
-  }
-
-  /** Returns whether the offsets of {@code commit} were stored after its base version. */
-  boolean hasApplied(ReaderRpcs.Commit commit) {
-    Reader reader =
-        readersByTable.getOrDefault(commit.table().id(), new TreeMap<>()).get(commit.name());
-    return reader != null
-        && commit.offsets().keySet().stream()
-            .allMatch(
-                bucket ->
-                    reader.versions()[bucket] > commit.baseVersion()
-                        && commit.offsets().getOrDefault(bucket, NO_OFFSET)
-                            == reader.offsets()[bucket]
-                        && commit.epochs().getOrDefault(bucket, NO_EPOCH)
-                            == reader.epochs()[bucket]);
+  ReaderLookup findReader(int tableId, String name) {
+    var key = new ReaderKey(tableId, name);
+    StoredReader reader = getReader(key);
+    return new ReaderLookup(getGeneration(key), reader == null ? null : reader.describe(name));
   }
 
   /** Lists one page of a table's readers: those after {@code afterName}, unless that is null. */
   List<ReaderOffsets> listReaders(int tableId, @Nullable String afterName) {
-    TreeMap<String, Reader> readers = readersByTable.getOrDefault(tableId, new TreeMap<>());
+    TreeMap<String, StoredReader> readers = readersByTable.getOrDefault(tableId, new TreeMap<>());
     List<ReaderOffsets> page = new ArrayList<>();
     int offsetCount = 0;
     for (var entry : (afterName == null ? readers : readers.tailMap(afterName, false)).entrySet()) {
-      page.add(describeReader(entry.getKey(), entry.getValue()));
-      offsetCount += entry.getValue().offsets().length;
+      page.add(entry.getValue().describe(entry.getKey()));
+      offsetCount += entry.getValue().getBucketCount();
       if (offsetCount >= PAGE_OFFSET_COUNT) {
         break;
       }
@@ -126,190 +92,198 @@ final class ReaderState {
 
   void removeTablesIf(IntPredicate isDropped) {
     readersByTable.keySet().removeIf(isDropped::test);
+    deletedGenerations.keySet().removeIf(key -> isDropped.test(key.tableId()));
   }
 
   byte[] createSnapshot() {
     var output = new ByteWriter();
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(ReaderCommand.FORMAT_VERSION);
     output.writeVarLong(version);
     output.writeVarLong(lastDeletionVersion);
+    output.writeVarInt(deletedGenerations.size());
+    deletedGenerations.forEach(
+        (key, generation) -> {
+          output.writeVarInt(key.tableId());
+          output.writeString(key.name());
+          output.writeVarLong(generation);
+        });
     readersByTable.forEach(
         (tableId, readers) ->
             readers.forEach(
                 (name, reader) -> {
                   output.writeVarInt(tableId);
                   output.writeString(name);
-                  output.writeString(reader.owner());
-                  output.writeVarInt(reader.offsets().length);
-                  output.writeLong(reader.commitTimeMicros());
-                  for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
-                    output.writeVarLong(reader.offsets()[bucket] - NO_OFFSET);
-                    output.writeVarLong(reader.versions()[bucket]);
-                    output.writeVarInt(reader.epochs()[bucket] - NO_EPOCH);
-                  }
+                  reader.write(output);
                 }));
     return output.toByteArray();
   }
 
   void installSnapshot(byte[] snapshot) {
     readersByTable.clear();
+    deletedGenerations.clear();
     version = 0;
     lastDeletionVersion = 0;
     if (snapshot.length == 0) {
       return;
     }
     var input = new ByteReader(snapshot);
-    int formatVersion = readFormatVersion(input);
+    int formatVersion = ReaderCommand.readFormatVersion(input);
     version = input.readVarLong();
     lastDeletionVersion = input.readVarLong();
+    for (int count = formatVersion >= 4 ? input.readCount() : 0; count > 0; count--) {
+      deletedGenerations.put(
+          new ReaderKey(input.readVarInt(), input.readString()), input.readVarLong());
+    }
     while (input.hasRemaining()) {
-      var readers = readersByTable.computeIfAbsent(input.readVarInt(), _ -> new TreeMap<>());
-      String name = input.readString();
-      String owner =
-          formatVersion == LEGACY_FORMAT_VERSION ? Committer.NO_OWNER : input.readString();
-      int bucketCount = input.readCount();
-      var reader =
-          new Reader(
-              owner,
-              new long[bucketCount],
-              new int[bucketCount],
-              new long[bucketCount],
-              input.readLong());
-      for (int bucket = 0; bucket < bucketCount; bucket++) {
-        reader.offsets()[bucket] = input.readVarLong() + NO_OFFSET;
-        reader.versions()[bucket] = input.readVarLong();
-        reader.epochs()[bucket] = readEpoch(input, formatVersion);
-      }
-      readers.put(name, reader);
+      putReader(
+          new ReaderKey(input.readVarInt(), input.readString()),
+          StoredReader.read(input, formatVersion));
     }
   }
 
-  /** Returns false if the command conflicts with one that was applied after its base version. */
-  boolean applyEdit(byte[] command, IntPredicate tableExists) {
-    var input = new ByteReader(command);
-    int formatVersion = readFormatVersion(input);
-    int type = input.readByte();
-    int tableId = input.readVarInt();
-    String name = input.readString();
-    long baseVersion = input.readVarLong();
-    if (!tableExists.test(tableId)) {
-      throw new RpcException(RpcError.NOT_FOUND, "the table of reader '" + name + "' was dropped");
+  /** Throws {@link RpcException} if the command is refused, in which case nothing has changed. */
+  void applyEdit(ReaderCommand command, IntPredicate tableExists) {
+    var key = new ReaderKey(command.tableId(), command.name());
+    if (!tableExists.test(key.tableId())) {
+      throw new RpcException(
+          RpcError.NOT_FOUND, "the table of reader '" + key.name() + "' was dropped");
     }
-    TreeMap<String, Reader> readers = readersByTable.computeIfAbsent(tableId, _ -> new TreeMap<>());
-    Reader reader = readers.get(name);
-    if (type == DELETE) {
-      if (reader != null && reader.hasChangedSince(baseVersion)) {
-        return false;
+    if (command.formatVersion() < 4) {
+      replayVersionedEdit(key, command.edit(), command.generation());
+    } else {
+      switch (command.edit()) {
+        case Commit commit -> applyCommit(key, command.generation(), commit);
+        case Reset reset -> applyReset(key, command.generation(), reset);
+        case OwnerChange change -> applyOwnerChange(key, command.generation(), change);
+        case Deletion _ -> applyDeletion(key, command.generation());
       }
-      readers.remove(name);
-      lastDeletionVersion = ++version;
-      return true;
     }
-    if (type == SET_OWNER) {
-      return setOwner(readers, name, input.readString(), baseVersion);
-    }
-    Committer committer =
-        formatVersion == LEGACY_FORMAT_VERSION ? Committer.LEGACY : Committer.read(input);
-    if (reader != null) {
-      committer.checkAccess(name, reader.owner());
-    }
-    int bucketCount = input.readVarInt();
-    long commitTimeMicros = input.readLong();
-    Map<Integer, Long> offsets = new TreeMap<>();
-    Map<Integer, Integer> epochs = new TreeMap<>();
-    for (int remainingCount = input.readCount(); remainingCount > 0; remainingCount--) {
-      int bucket = input.readVarInt();
-      offsets.put(bucket, input.readVarLong());
-      epochs.put(bucket, readEpoch(input, formatVersion));
-    }
-    Reader target = reader != null ? reader : createReader(committer.getOwnerName(), bucketCount);
-    if (offsets.keySet().stream().anyMatch(bucket -> target.versions()[bucket] > baseVersion)) {
-      return false;
-    }
-    version++;
-    offsets.forEach(
-        (bucket, offset) -> {
-          target.offsets()[bucket] = offset;
-          target.versions()[bucket] = version;
-        });
-    epochs.forEach((bucket, epoch) -> target.epochs()[bucket] = epoch);
-    readers.put(
-        name,
-        new Reader(
-            target.owner(),
-            target.offsets(),
-            target.epochs(),
-            target.versions(),
-            commitTimeMicros));
-    return true;
   }
 
-  private boolean setOwner(
-      Map<String, Reader> readers, String name, String owner, long baseVersion) {
-    Reader reader = readers.get(name);
+  private void applyCommit(ReaderKey key, long generation, Commit commit) {
+    StoredReader reader = getOrCreateReader(key, commit);
+    commit.committer().checkAccess(key.name(), reader.getOwner());
+    checkGeneration(key, generation);
+    reader.checkAdvance(key.name(), commit.offsets());
+    reader.setOffsets(commit.offsets(), commit.timeMicros());
+    putReader(key, reader);
+  }
+
+  private void applyReset(ReaderKey key, long generation, Reset reset) {
+    Commit commit = reset.commit();
+    StoredReader reader = getOrCreateReader(key, commit);
+    if (!commit.committer().isAdmin()) {
+      commit.committer().checkAccess(key.name(), reader.getOwner());
+    }
+    if (!reader.isGenerationStartedBy(reset.requestId())) {
+      checkGeneration(key, generation);
+      reader.startGeneration(++version, reset.requestId());
+      reader.setOffsets(commit.offsets(), commit.timeMicros());
+      putReader(key, reader);
+    }
+  }
+
+  private void applyOwnerChange(ReaderKey key, long generation, OwnerChange change) {
+    StoredReader reader = getReader(key);
     if (reader == null) {
-      throw new RpcException(RpcError.NOT_FOUND, "reader '" + name + "' does not exist");
+      throw new RpcException(RpcError.NOT_FOUND, "reader '" + key.name() + "' does not exist");
     }
-    if (reader.hasChangedSince(baseVersion)) {
-      return false;
+    if (!reader.isGenerationStartedBy(change.requestId())) {
+      checkGeneration(key, generation);
+      reader.startGeneration(++version, change.requestId());
+      reader.setOwner(change.owner());
     }
-    Arrays.fill(reader.versions(), ++version);
-    readers.put(
-        name,
-        new Reader(
-            owner,
-            reader.offsets(),
-            reader.epochs(),
-            reader.versions(),
-            reader.commitTimeMicros()));
-    return true;
   }
 
-  static byte[] encodeCommit(
-      ReaderRpcs.Commit commit, int bucketCount, Committer committer, long nowMicros) {
-    ByteWriter output =
-        startCommand(COMMIT, commit.table().id(), commit.name(), commit.baseVersion());
-    committer.write(output);
-    output.writeVarInt(bucketCount);
-    output.writeLong(nowMicros);
-    output.writeVarInt(commit.offsets().size());
-    commit
-        .offsets()
-        .forEach(
-            (bucket, offset) -> {
-              output.writeVarInt(bucket);
-              output.writeVarLong(offset);
-              output.writeVarInt(commit.epochs().getOrDefault(bucket, NO_EPOCH) - NO_EPOCH);
-            });
-    return output.toByteArray();
+  private void applyDeletion(ReaderKey key, long generation) {
+    if (getReader(key) != null) {
+      checkGeneration(key, generation);
+      removeReader(key);
+      deletedGenerations.putLast(key, ++version);
+      if (deletedGenerations.size() > MAX_READER_COUNT) {
+        deletedGenerations.pollFirstEntry();
+      }
+    }
   }
 
-  static byte[] encodeOwnerChange(ReaderRpcs.OwnerChange change) {
-    ByteWriter output =
-        startCommand(SET_OWNER, change.table().id(), change.name(), change.baseVersion());
-    output.writeString(change.owner());
-    return output.toByteArray();
+  /**
+   * Replays a command of format version 2 or 3 as its release applied it: not at all if one of its
+   * buckets has changed since {@code baseVersion}.
+   */
+  private void replayVersionedEdit(ReaderKey key, ReaderCommand.Edit edit, long baseVersion) {
+    StoredReader reader = getReader(key);
+    if (edit instanceof Commit commit) {
+      StoredReader target = getOrCreateReader(key, commit);
+      commit.committer().checkAccess(key.name(), target.getOwner());
+      if (reader == null) {
+        target.setVersions(listBuckets(target), lastDeletionVersion);
+      }
+      var buckets = commit.offsets().offsets().keySet();
+      if (!target.hasChangedSince(buckets, baseVersion)) {
+        target.setOffsets(commit.offsets(), commit.timeMicros());
+        target.setVersions(buckets, ++version);
+        putReader(key, target);
+      }
+    } else if (reader == null || !reader.hasChangedSince(listBuckets(reader), baseVersion)) {
+      if (edit instanceof Deletion) {
+        removeReader(key);
+        lastDeletionVersion = ++version;
+      } else if (reader != null && edit instanceof OwnerChange change) {
+        reader.setOwner(change.owner());
+        reader.setVersions(listBuckets(reader), ++version);
+      }
+    }
   }
 
-  static byte[] encodeDeletion(int tableId, String name, long baseVersion) {
-    return startCommand(DELETE, tableId, name, baseVersion).toByteArray();
+  private static List<Integer> listBuckets(StoredReader reader) {
+    return IntStream.range(0, reader.getBucketCount()).boxed().toList();
   }
 
-  /** A deleted reader leaves no record, so the last deletion may have been of this name. */
-  private Reader createReader(String owner, int bucketCount) {
-    checkCapacity(bucketCount);
-    var reader =
-        new Reader(owner, new long[bucketCount], new int[bucketCount], new long[bucketCount], 0);
-    Arrays.fill(reader.offsets(), NO_OFFSET);
-    Arrays.fill(reader.versions(), lastDeletionVersion);
-    return reader;
+  private void checkGeneration(ReaderKey key, long generation) {
+    if (generation != getGeneration(key)) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          ("reader '%s' is in generation %d, but the request is from generation %d: the reader was"
+                  + " fenced, reset, deleted or given to another owner; resume it again")
+              .formatted(key.name(), getGeneration(key), generation));
+    }
+  }
+
+  private long getGeneration(ReaderKey key) {
+    StoredReader reader = getReader(key);
+    return reader != null ? reader.getGeneration() : deletedGenerations.getOrDefault(key, 0L);
+  }
+
+  private @Nullable StoredReader getReader(ReaderKey key) {
+    TreeMap<String, StoredReader> readers = readersByTable.get(key.tableId());
+    return readers == null ? null : readers.get(key.name());
+  }
+
+  /** A new reader is not stored until {@link #putReader}. */
+  private StoredReader getOrCreateReader(ReaderKey key, Commit commit) {
+    StoredReader reader = getReader(key);
+    if (reader != null) {
+      return reader;
+    }
+    checkCapacity(commit.bucketCount());
+    return new StoredReader(
+        commit.committer().getOwnerName(), commit.bucketCount(), getGeneration(key));
+  }
+
+  private void putReader(ReaderKey key, StoredReader reader) {
+    readersByTable.computeIfAbsent(key.tableId(), _ -> new TreeMap<>()).put(key.name(), reader);
+    deletedGenerations.remove(key);
+  }
+
+  private void removeReader(ReaderKey key) {
+    readersByTable.computeIfAbsent(key.tableId(), _ -> new TreeMap<>()).remove(key.name());
   }
 
   private void checkCapacity(int addedOffsetCount) {
     var offsetCounts =
         readersByTable.values().stream()
             .flatMap(readers -> readers.values().stream())
-            .mapToInt(reader -> reader.offsets().length)
+            .mapToInt(StoredReader::getBucketCount)
             .summaryStatistics();
     if (offsetCounts.getCount() >= MAX_READER_COUNT
         || offsetCounts.getSum() + addedOffsetCount > MAX_OFFSET_COUNT) {
@@ -322,45 +296,5 @@ final class ReaderState {
                   MAX_READER_COUNT,
                   MAX_OFFSET_COUNT));
     }
-  }
-
-  private static ReaderOffsets describeReader(String name, Reader reader) {
-    Map<Integer, Long> offsets = new TreeMap<>();
-    Map<Integer, Integer> epochs = new TreeMap<>();
-    for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
-      if (reader.offsets()[bucket] != NO_OFFSET) {
-        offsets.put(bucket, reader.offsets()[bucket]);
-        if (reader.epochs()[bucket] != NO_EPOCH) {
-          epochs.put(bucket, reader.epochs()[bucket]);
-        }
-      }
-    }
-    return new ReaderOffsets(name, reader.owner(), offsets, epochs, reader.commitTimeMicros());
-  }
-
-  private static int readEpoch(ByteReader input, int formatVersion) {
-    return formatVersion == LEGACY_FORMAT_VERSION ? 0 : input.readVarInt() + NO_EPOCH;
-  }
-
-  private static int readFormatVersion(ByteReader input) {
-    int found = input.readByte();
-    checkState(
-        found == LEGACY_FORMAT_VERSION || found == FORMAT_VERSION,
-        "reader record version %s is outside the supported %s..%s",
-        found,
-        LEGACY_FORMAT_VERSION,
-        FORMAT_VERSION);
-    return found;
-  }
-
-  private static ByteWriter startCommand(int type, int tableId, String name, long baseVersion) {
-    checkArgument(baseVersion >= 0, "baseVersion=%s is negative", baseVersion);
-    var output = new ByteWriter();
-    output.writeByte(FORMAT_VERSION);
-    output.writeByte(type);
-    output.writeVarInt(tableId);
-    output.writeString(name);
-    output.writeVarLong(baseVersion);
-    return output;
   }
 }

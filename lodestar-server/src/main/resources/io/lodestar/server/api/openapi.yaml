@@ -267,7 +267,8 @@ paths:
       - {name: reader, in: path, required: true, schema: {type: string}}
     put:
       operationId: commitPosition
-      summary: Commits the buckets of a position. Needs the read permission; the first committer owns the reader.
+      summary: Advances the buckets of a position. Needs the read permission; the first committer owns the reader.
+      description: A lower offset, or a position of another generation, gets status 409.
       requestBody:
         required: true
         content:
@@ -283,8 +284,36 @@ paths:
     delete:
       operationId: deleteReader
       summary: Forgets a reader. Needs the admin permission.
+      parameters: [{$ref: "#/components/parameters/generation"}]
       responses:
         "200": {description: The reader does not exist.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/readers/{reader}/fence:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - {name: reader, in: path, required: true, schema: {type: string}}
+      - $ref: "#/components/parameters/generation"
+    post:
+      operationId: fenceReader
+      summary: Starts a new generation, so that earlier workers cannot commit. For the reader's owner, or with the admin permission.
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/readers/{reader}/reset:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - {name: reader, in: path, required: true, schema: {type: string}}
+      - $ref: "#/components/parameters/generation"
+    post:
+      operationId: resetReader
+      summary: Fences the reader, and moves it to a position, to earliest or latest, or to a time. For the reader's owner, or with the admin permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Position"}
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
@@ -292,6 +321,11 @@ components:
     certificate: {type: mutualTLS}
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string}}
+    generation:
+      name: generation
+      in: query
+      description: The reader's current generation. Any other gets status 409.
+      schema: {type: integer, format: int64, minimum: 0, default: 0}
     buckets:
       name: buckets
       in: query
@@ -304,6 +338,16 @@ components:
       explode: false
       schema: {type: array, items: {type: string}}
   responses:
+    Generation:
+      description: The reader's position in its new generation.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [position, generation]
+            properties:
+              position: {type: string}
+              generation: {type: integer, format: int64}
     Error:
       description: >
         400 invalid input, 401 not authenticated, 403 not permitted, 404 no such table, 413 too large
@@ -360,10 +404,11 @@ components:
         error: {type: string}
     Reader:
       type: object
-      required: [name, position, lag, committed_at, owner]
+      required: [name, position, generation, lag, committed_at, owner]
       properties:
         name: {type: string}
         position: {type: string}
+        generation: {type: integer, format: int64}
         lag: {type: [integer, "null"], format: int64, description: The changes after the position; null if a leader did not answer.}
         committed_at: {type: string, format: date-time}
         owner: {type: [string, "null"]}

@@ -120,19 +120,12 @@ public record ChangeQuery(
   }
 
   private StreamStart parseStart(Table table) {
-    if (from.equalsIgnoreCase("earliest")) {
-      return StreamStart.EARLIEST;
+    StreamStart start = Positions.parseStart(from, "earliest, latest, snapshot, an ISO 8601 time");
+    if (!(start instanceof StreamStart.AtOffsets atOffsets)) {
+      return start;
     }
-    if (from.equalsIgnoreCase("latest")) {
-      return StreamStart.LATEST;
-    }
-    if (Positions.isTime(from)) {
-      return new StreamStart.AtTime(Timestamps.parseArgument(from));
-    }
-    TablePosition position =
-        Positions.parseOffsets(from, "earliest, latest, snapshot, an ISO 8601 time");
-
     // The sink gets its first position before any leader has served the stream.
+    TablePosition position = TablePosition.copyOf(atOffsets.offsets());
     return new StreamStart.AtOffsets(
         getContext(table)
             .getClient()
@@ -191,14 +184,15 @@ public record ChangeQuery(
             type == ChangeType.DELETE ? null : new Projection(cursor.getAfter(), indexes));
       }
       timeout = idle ? CHECKPOINT_INTERVAL : Duration.ZERO;
-      if (idle
-          || stream.isFinished()
-          || clock.getNanoTime() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
+      if (idle || clock.getNanoTime() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
         sink.checkpoint(position);
         committer.commitIfDue();
         checkpointNanos = clock.getNanoTime();
       }
     }
+    // The stream can finish at any moment after its last change was returned.
+    sink.checkpoint(position);
+    committer.commitIfDue();
   }
 
   /** Formats a timestamp once for the consecutive changes that share it. */

@@ -1,7 +1,6 @@
 package io.lodestar.client.internal.stream;
 
 import com.google.common.base.Strings;
-import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.stream.NamedReaders;
@@ -20,23 +19,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and edits a table's named readers through calls to the controller. */
 public final class NamedReaderClient implements NamedReaders {
 
-  private static final int MAX_CONFLICT_COUNT = 100;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
 
   private final TableContext table;
   private final ClientContext client;
   private final TableReference reference;
 
+  private final @Nullable String onBehalfOf;
+
   public NamedReaderClient(TableContext table) {
+    this(table, null);
+  }
+
+  /**
+   * With a node's credentials, commits and resets count as those of the caller {@code onBehalfOf}.
+   */
+  public NamedReaderClient(TableContext table, @Nullable String onBehalfOf) {
     this.table = table;
+    this.onBehalfOf = onBehalfOf;
     client = table.getClient();
     reference = TableReference.of(table.getInfo());
   }
@@ -61,11 +67,58 @@ public final class NamedReaderClient implements NamedReaders {
                 .thenCompose(filled -> storePosition(name, filled)));
   }
 
-  private CompletableFuture<Void> storePosition(String name, TablePosition position) {
-    return editReader(
+  private CompletableFuture<Empty> storePosition(String name, TablePosition position) {
+    return client.callMutation(
         ReaderRpcs.COMMIT,
-        version -> new ReaderRpcs.Commit(reference, name, position, position.getEpochs(), version),
-        0);
+        unused ->
+            new ReaderRpcs.Commit(
+                reference, name, position.getGeneration(), toOffsets(position), onBehalfOf));
+  }
+
+  /** Returns the parts of {@code position} that a reader stores. */
+  public static ReaderRpcs.Offsets toOffsets(TablePosition position) {
+    return new ReaderRpcs.Offsets(position.getOffsets(), position.getEpochs(), Map.of());
+  }
+
+  @Override
+  public TablePosition startGeneration(String name) {
+    return client.awaitMutation(() -> startGenerationAsync(name));
+  }
+
+  @Override
+  public CompletableFuture<TablePosition> startGenerationAsync(String name) {
+    return findGeneration(name)
+        .thenCompose(generation -> storeReset(name, generation, ReaderRpcs.Offsets.NONE));
+  }
+
+  @Override
+  public TablePosition resetOffsets(String name, TablePosition position) {
+    return client.awaitMutation(
+        () ->
+            findGeneration(name)
+                .thenCompose(generation -> resetOffsetsAsync(name, generation, position)));
+  }
+
+  @Override
+  public CompletableFuture<TablePosition> resetOffsetsAsync(
+      String name, long expectedGeneration, TablePosition position) {
+    return CompletableFuture.completedFuture(position)
+        .thenCompose(unverified -> PositionVerifier.verifyCommit(table, unverified))
+        .thenCompose(verified -> storeReset(name, expectedGeneration, toOffsets(verified)));
+  }
+
+  private CompletableFuture<TablePosition> storeReset(
+      String name, long generation, ReaderRpcs.Offsets offsets) {
+    return client
+        .callMutation(
+            ReaderRpcs.RESET,
+            requestId ->
+                new ReaderRpcs.Reset(reference, name, generation, requestId, offsets, onBehalfOf))
+        .thenApply(this::toPosition);
+  }
+
+  private CompletableFuture<Long> findGeneration(String name) {
+    return findOffsetsAsync(name).thenApply(TablePosition::getGeneration);
   }
 
   @Override
@@ -75,7 +128,7 @@ public final class NamedReaderClient implements NamedReaders {
 
   @Override
   public CompletableFuture<TablePosition> findOffsetsAsync(String name) {
-    return fetchOffsets(ReaderRpcs.LIST, name);
+    return fetchOffsets(ReaderRpcs.FIND, name);
   }
 
   /** Like {@link #findOffsetsAsync}, but fails unless the caller may commit to the reader. */
@@ -84,15 +137,11 @@ public final class NamedReaderClient implements NamedReaders {
   }
 
   private CompletableFuture<TablePosition> fetchOffsets(
-      RpcMethod<ReaderRpcs.Selection, ReaderRpcs.ReaderList> method, String name) {
+      RpcMethod<ReaderRpcs.Selection, ReaderRpcs.ReaderLookup> method, String name) {
     ReaderRpcs.checkReaderName(name);
     return client
         .call(method, new ReaderRpcs.Selection(reference, name))
-        .thenApply(
-            list ->
-                list.readers().isEmpty()
-                    ? TablePosition.of(reference.uuid(), Map.of(), Map.of())
-                    : toPosition(list.readers().get(0)));
+        .thenApply(this::toPosition);
   }
 
   @Override
@@ -110,7 +159,7 @@ public final class NamedReaderClient implements NamedReaders {
         page = fetchPage(page.get(page.size() - 1).name())) {
       List<Integer> newBuckets =
           page.stream()
-              .flatMap(reader -> reader.offsets().keySet().stream())
+              .flatMap(reader -> reader.offsets().offsets().keySet().stream())
               .filter(queriedBuckets::add)
               .toList();
       statuses.putAll(
@@ -129,60 +178,45 @@ public final class NamedReaderClient implements NamedReaders {
   public void setOwner(String name, String owner) {
     client.awaitMutation(
         () ->
-            editReader(
-                ReaderRpcs.SET_OWNER,
-                version -> new ReaderRpcs.OwnerChange(reference, name, owner, version),
-                0));
+            findGeneration(name)
+                .thenCompose(
+                    generation ->
+                        client.callMutation(
+                            ReaderRpcs.SET_OWNER,
+                            requestId ->
+                                new ReaderRpcs.OwnerChange(
+                                    reference, name, generation, requestId, owner))));
   }
 
   @Override
   public void deleteReader(String name) {
     client.awaitMutation(
         () ->
-            editReader(
-                ReaderRpcs.DELETE,
-                version -> new ReaderRpcs.Deletion(reference, name, version),
-                0));
+            findGeneration(name)
+                .thenCompose(
+                    generation ->
+                        client.callMutation(
+                            ReaderRpcs.DELETE,
+                            unused -> new ReaderRpcs.Deletion(reference, name, generation))));
   }
 
-  /** Repeats the edit after a conflict, unless an unanswered attempt may have applied before it. */
-  private <Q> CompletableFuture<Void> editReader(
-      RpcMethod<Q, ReaderRpcs.EditResult> method, LongFunction<Q> newRequest, int conflictCount) {
-    if (conflictCount == MAX_CONFLICT_COUNT) {
-      return CompletableFuture.failedFuture(
-          new OutcomeUnknownException(
-              method.name() + " conflicted with " + conflictCount + " edits of the same offsets"));
-    }
-    var hasUnansweredAttempt = new AtomicBoolean();
-    return client
-        .call(ReaderRpcs.GET_VERSION, Empty.INSTANCE)
-        .thenCompose(
-            base ->
-                client.callMutation(
-                    method,
-                    unused -> newRequest.apply(base.version()),
-                    () -> hasUnansweredAttempt.set(true)))
-        .thenCompose(
-            result -> {
-              if (result.applied()) {
-                return CompletableFuture.completedFuture(null);
-              }
-              if (hasUnansweredAttempt.get()) {
-                throw new OutcomeUnknownException(
-                    method.name() + " may have applied before another edit of the same reader");
-              }
-              return editReader(method, newRequest, conflictCount + 1);
-            });
+  /** Converts the controller's answer about a reader of this table. */
+  public TablePosition toPosition(ReaderRpcs.ReaderLookup lookup) {
+    return toPosition(
+        lookup.generation(),
+        lookup.reader() == null ? ReaderRpcs.Offsets.NONE : lookup.reader().offsets());
   }
 
-  private TablePosition toPosition(ReaderOffsets reader) {
-    return TablePosition.of(reference.uuid(), reader.offsets(), reader.epochs())
+  private TablePosition toPosition(long generation, ReaderRpcs.Offsets offsets) {
+    return TablePosition.of(reference.uuid(), offsets.offsets(), offsets.epochs())
+        .withGeneration(generation)
         .bindToTable(table.getInfo());
   }
 
   private ReaderLag computeLag(ReaderOffsets reader, Map<Integer, BucketStatus> statuses) {
     List<BucketLag> buckets = new ArrayList<>();
     reader
+        .offsets()
         .offsets()
         .forEach(
             (bucket, offset) -> {
@@ -194,7 +228,7 @@ public final class NamedReaderClient implements NamedReaders {
         reader.name(),
         Strings.emptyToNull(reader.owner()),
         Timestamps.toInstant(reader.commitTimeMicros()),
-        toPosition(reader),
+        toPosition(reader.generation(), reader.offsets()),
         buckets);
   }
 }

@@ -95,7 +95,8 @@ public final class PositionVerifier {
                   throw OffsetFinder.newNoLeaderException(table, bucket, timeout.toMillis());
                 }
               }
-              return TablePosition.of(position.getTableUuid(), position, epochs);
+              return TablePosition.of(position.getTableUuid(), position, epochs)
+                  .withGeneration(position.getGeneration());
             });
   }
 
@@ -160,7 +161,8 @@ public final class PositionVerifier {
         epochs.put(bucket, answer.epoch());
       }
     }
-    TablePosition result = TablePosition.of(info.uuid(), position, epochs);
+    TablePosition result =
+        TablePosition.of(info.uuid(), position, epochs).withGeneration(position.getGeneration());
     if (undecidedBuckets.isEmpty()) {
       return CompletableFuture.completedFuture(result);
     }

@@ -187,14 +187,17 @@ public final class SessionStream implements ChangeStream {
 
   @Override
   public TablePosition getStartOffsets() {
-    return session.getEpochs().toPosition(startOffsets);
+    return session
+        .getEpochs()
+        .toPosition(startOffsets)
+        .withGeneration(startOffsets.getGeneration());
   }
 
   @Override
   public TablePosition getPositions() {
     SortedMap<Integer, Long> result = new TreeMap<>(startOffsets);
     result.replaceAll((bucket, unused) -> positions[bucket]);
-    return session.getEpochs().toPosition(result);
+    return session.getEpochs().toPosition(result).withGeneration(startOffsets.getGeneration());
   }
 
   @Override

@@ -134,7 +134,11 @@ record StreamPlan(
                 List<Integer> others =
                     buckets.stream().filter(bucket -> !offsets.containsKey(bucket)).toList();
                 return findStartOffsets(table, others, committed.fallback(), prefersHistory)
-                    .thenApply(fallbacks -> fallbacks.merge(offsets.selectBuckets(buckets)));
+                    .thenApply(
+                        fallbacks ->
+                            fallbacks
+                                .merge(offsets.selectBuckets(buckets))
+                                .withGeneration(offsets.getGeneration()));
               });
     }
     if (start instanceof StreamStart.AtOffsets atOffsets) {
