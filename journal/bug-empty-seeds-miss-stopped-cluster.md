@@ -1,6 +1,10 @@
 # Several seeds with empty disks create a second cluster if no other member answers
 
-Status: open.
+Status: fixed; the result is right.
+
+**Outcome.** Only [`cluster init`](cluster-init.md) creates a cluster, so the seeds wait until a member returns, and a restore states its intent with that command. `EmptySeedsTest.seedsWaitForStoppedMembers` passes.
+
+The rest of this entry describes release 0.3.0.
 
 Found by a developer, while fixing [the case with running members](bug-drained-seeds-create-second-cluster.md).
 

@@ -1,6 +1,10 @@
 # A sole seed with an empty disk creates a second cluster
 
-Status: open.
+Status: fixed; the result is right.
+
+**Outcome.** Only [`cluster init`](cluster-init.md) creates a cluster, so the seed waits for its `cluster.id`. `BootstrapTest.soleSeedWithEmptyDiskAndEmptyStoreWaitsForUnreachablePeers` passes unchanged.
+
+The rest of this entry describes release 0.3.0.
 
 Found by an independent tester (a model) of recovery.
 

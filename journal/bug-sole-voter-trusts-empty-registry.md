@@ -1,6 +1,10 @@
 # A former sole voter led if its blob volume was not mounted
 
-Status: open for a backup without tables that no peer reaches, if its `blob.location` has changed or an earlier release created the cluster.
+Status: fixed; the case is refused.
+
+**Outcome.** A sole controller on an unproven disk now always requires a store that it recognizes, and otherwise waits and names `node confirm-disk` in its log. The exception for clusters without tables went with [the announcements](cluster-init.md) and the file `creation`. Without that file, the expected failure had the same steps as `FormerSoleVoterScenarioTest.backupWithoutTablesWaitsForUnreachablePeersWithoutBlobStore`, which remains.
+
+The rest of this entry describes release 0.3.0.
 
 - **Found by** an independent tester (a model) of the fixes to recovery.
 - **Symptom:** The [old disk of a former sole voter](bug-old-disk-of-former-sole-voter.md) still lost 34 writes. On a backup of build 4e0750cc, its controller also led briefly.

@@ -1,9 +1,13 @@
 package io.lodestar.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.rpc.Json;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.security.Credentials;
 import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.Machine;
@@ -23,14 +27,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of one process per node on the loopback interface, kept in one directory:
  *
  * <pre>
- * cluster.json   the {@link ClusterSpec} and the ports
+ * cluster.json   the {@link ClusterSpec}, the ports and the cluster's id
  * blob/          the default blob store
  * node-1/        lodestar.conf, server.log, pid and data/
  * </pre>
@@ -44,7 +50,13 @@ public final class LocalCluster {
 
   private record NodePorts(int port, int httpPort) {}
 
-  private record Manifest(int formatVersion, ClusterSpec spec, List<NodePorts> ports) {}
+  /** {@code clusterId} is null before the first start, and in a manifest of release 0.3.0. */
+  private record Manifest(
+      int formatVersion,
+      ClusterSpec spec,
+      List<NodePorts> ports,
+      @Nullable UUID clusterId,
+      boolean needsInit) {}
 
   private static final int FORMAT_VERSION = 1;
   private static final String MANIFEST_FILE = "cluster.json";
@@ -58,6 +70,8 @@ public final class LocalCluster {
   private final Lifetime lifetime;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
   private ClusterSpec spec;
+  private @Nullable UUID clusterId;
+  private boolean needsInit;
 
   private LocalCluster(Path directory, ClusterSpec spec, Lifetime lifetime) {
     this.directory = directory;
@@ -97,6 +111,8 @@ public final class LocalCluster {
           manifest.formatVersion(),
           FORMAT_VERSION);
       var cluster = new LocalCluster(directory.toRealPath(), manifest.spec(), lifetime);
+      cluster.clusterId = manifest.clusterId();
+      cluster.needsInit = manifest.needsInit();
       manifest
           .ports()
           .forEach(ports -> cluster.nodes.add(cluster.createNode(cluster.nodes.size() + 1, ports)));
@@ -124,6 +140,10 @@ public final class LocalCluster {
     }
     // Invalid settings must fail here, before they are stored.
     nodes.forEach(node -> new ServerConfig(getSettings(node), Machine.detect()));
+    writeManifest();
+  }
+
+  private void writeManifest() {
     List<NodePorts> ports =
         nodes.stream()
             .map(node -> new NodePorts(node.getAddress().port(), node.getHttpAddress().port()))
@@ -132,7 +152,7 @@ public final class LocalCluster {
       Path temporaryFile = directory.resolve(MANIFEST_FILE + ".tmp");
       Files.write(
           PrivateFiles.createSecretFile(temporaryFile),
-          Json.encode(new Manifest(FORMAT_VERSION, spec, ports)));
+          Json.encode(new Manifest(FORMAT_VERSION, spec, ports, clusterId, needsInit)));
       Files.move(temporaryFile, directory.resolve(MANIFEST_FILE), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to " + directory + ": " + e, e);
@@ -162,21 +182,70 @@ public final class LocalCluster {
    * knows a leader for each of its buckets.
    */
   public void start() {
+    chooseClusterId();
     nodes.forEach(this::launchIfDown);
+    initializeIfNew();
     waitForPhase(nodes, StartupPhase.READY);
   }
 
   /** Starts one node if it is down, and waits only until it listens. */
   public void startNode(int nodeId) {
     LocalNode node = getNode(nodeId);
+    chooseClusterId();
     launchIfDown(node);
     waitForPhase(List.of(node), StartupPhase.LISTENING);
+    initializeIfNew();
   }
 
   /** Stops all nodes gracefully. */
   public void stop() {
     nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
     nodes.forEach(LocalNode::stop);
+  }
+
+  /** This directory holds all members, so no cluster exists if none of them runs or has data. */
+  private void chooseClusterId() {
+    if (spec.settings().containsKey(Settings.CLUSTER_ID.name())) {
+      return;
+    }
+    Optional<UUID> storedId =
+        nodes.stream().flatMap(node -> node.readClusterId().stream()).findFirst();
+    if (storedId.isEmpty() && nodes.stream().noneMatch(LocalNode::isRunning)) {
+      clusterId = UUID.randomUUID();
+      needsInit = true;
+      writeManifest();
+    } else if (storedId.isPresent() && (clusterId == null || needsInit)) {
+      clusterId = storedId.get();
+      needsInit = false;
+      writeManifest();
+    }
+  }
+
+  /** Does what {@code lodestar cluster init} does, once all seeds run. */
+  private void initializeIfNew() {
+    if (!needsInit) {
+      return;
+    }
+    var config = new ServerConfig(getSettings(nodes.getFirst()), Machine.detect());
+    List<LocalNode> seeds = nodes.stream().limit(config.get(Settings.SEEDS).size()).toList();
+    if (!seeds.stream().allMatch(LocalNode::isRunning)) {
+      return;
+    }
+    waitForPhase(seeds, StartupPhase.LISTENING);
+    try {
+      var _ =
+          ClusterInitClient.initializeCluster(
+              TransportConfig.DEFAULT.withCredentials(
+                  config.get(Settings.CREDENTIALS).map(Credentials::load).orElse(null)),
+              List.of(config.get(Settings.LISTEN_ADDRESS)),
+              requireNonNull(clusterId),
+              START_TIMEOUT);
+    } catch (RpcException e) {
+      seeds.forEach(seed -> checkPhase(seed, StartupPhase.LISTENING));
+      throw new IllegalStateException("cannot create the cluster: " + e.getMessage(), e);
+    }
+    needsInit = false;
+    writeManifest();
   }
 
   private void waitForPhase(List<LocalNode> expectedNodes, StartupPhase phase) {
@@ -263,6 +332,9 @@ public final class LocalCluster {
     settings.put(Settings.BLOB_LOCATION.name(), directory.resolve("blob").toString());
     settings.put(
         Settings.SHARDS_PINNED.name(), String.valueOf(spec.cpuLists().containsKey(node.getId())));
+    if (clusterId != null) {
+      settings.put(Settings.CLUSTER_ID.name(), clusterId.toString());
+    }
     settings.putAll(spec.settings());
     settings.putAll(spec.nodeSettings().getOrDefault(node.getId(), Map.of()));
     return settings;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The directory and the process of one node of a {@link LocalCluster}. */
@@ -108,6 +109,15 @@ public final class LocalNode {
     List<String> lines = readText(getLogFile()).lines().toList();
     return String.join(
         "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+  }
+
+  Optional<UUID> readClusterId() {
+    try {
+      return ServerMain.readClusterId(getDataDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot read the identity of node " + id + ": " + e.getMessage(), e);
+    }
   }
 
   void sendSignal(String signal) {

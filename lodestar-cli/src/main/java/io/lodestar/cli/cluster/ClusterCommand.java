@@ -1,9 +1,14 @@
 package io.lodestar.cli.cluster;
 
+import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.CommandException;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.Lodestar;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.launcher.ClusterInitClient;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.LocalCluster;
 import io.lodestar.launcher.LocalCluster.Lifetime;
@@ -13,13 +18,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code lodestar cluster}. */
-@Command(name = "cluster", description = "Runs a cluster of processes on this machine.")
+@Command(
+    name = "cluster",
+    description = "Creates a cluster, or runs one as processes on this machine.")
 public final class ClusterCommand {
   private static final int DEFAULT_NODE_COUNT = 3;
 
@@ -33,8 +41,47 @@ public final class ClusterCommand {
   }
 
   @Command(
+      name = "init",
+      description =
+          "Creates a cluster from running seeds that have no data and no cluster.id, and prints its id. Set that as cluster.id on all nodes.")
+  int initializeCluster(@Mixin ClientOptions clientOptions, @Mixin OutputOptions output) {
+    ClientConfig config = clientOptions.getConfig();
+    UUID clusterId;
+    try {
+      clusterId =
+          ClusterInitClient.initializeCluster(
+              config.toTransportConfig(),
+              config.servers(),
+              UUID.randomUUID(),
+              config.requestTimeout());
+    } catch (RpcException e) {
+      throw new CommandException("cannot create the cluster: " + e.getMessage(), e);
+    }
+    printId(clusterId, output);
+    output
+        .getStreams()
+        .err()
+        .println(
+            "Created the cluster. Add 'cluster.id = "
+                + clusterId
+                + "' to the settings of every node. The seeds need no restart.");
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(
+      name = "id",
+      description = "Prints the id of a running cluster, for the setting cluster.id.")
+  int printClusterId(@Mixin ClientOptions clientOptions, @Mixin OutputOptions output) {
+    try (Lodestar client = clientOptions.connect()) {
+      printId(client.getAdmin().getClusterStatus().clusterId(), output);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(
       name = "start",
-      description = "Creates a cluster, or starts those of its nodes that are down.")
+      description =
+          "Creates a cluster on this machine, or starts those of its nodes that are down.")
   int startCluster(
       @Mixin DirectoryOption directory,
       @Option(
@@ -113,6 +160,12 @@ public final class ClusterCommand {
       cluster.stop();
     }
     return ExitCodes.SUCCESS;
+  }
+
+  private static void printId(UUID clusterId, OutputOptions output) {
+    try (ResultPrinter printer = output.openPrinter("cluster_id")) {
+      printer.print(clusterId.toString());
+    }
   }
 
   private static void printNodes(LocalCluster cluster, OutputOptions output) {

@@ -76,7 +76,7 @@ class ClusterCommandIT {
   }
 
   @Test
-  void secretSettingLeavesTheCommandLineAndStaysOutOfTheLog() throws Exception {
+  void serverWaitsForInitAndHidesSecretSettings() throws Exception {
     Path log = directory.resolve("log");
     int port = Ports.allocatePort();
     var builder =
@@ -96,6 +96,27 @@ class ClusterCommandIT {
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     Process server = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
+      String serverOption = "--server=127.0.0.1:" + port;
+      Polling.waitUntil(
+          "the node tells clients what it waits for",
+          Duration.ofMinutes(1),
+          () ->
+              CliRun.run("", "cluster", "id", serverOption, "--timeout=500ms")
+                  .err()
+                  .contains("lodestar cluster init"));
+      String clusterId =
+          CliRun.run("", "cluster", "init", serverOption)
+              .expectExitCode(0)
+              .getField("cluster_id")
+              .getFirst();
+      assertThat(
+              CliRun.run("", "cluster", "id", serverOption)
+                  .expectExitCode(0)
+                  .getField("cluster_id"))
+          .containsExactly(clusterId);
+      assertThat(CliRun.run("", "cluster", "init", serverOption).expectExitCode(1).err())
+          .contains("cluster.id=" + clusterId);
+
       Polling.waitUntil(
           "the node has joined",
           Duration.ofMinutes(1),

@@ -209,6 +209,9 @@ class NodeLifecycleIT {
       cluster.processes.restoreDisk(3, formerDisk);
 
       assertThatThrownBy(cluster.processes::startAll)
+          .hasMessageContainingAll("node 3 exited", "cluster.id=", "belongs to cluster");
+      assertThatThrownBy(
+              () -> cluster.processes.restartAll(spec -> spec.withSetting("cluster.id", "")))
           .hasMessageContainingAll(
               "node 3 exited", "the seeds refuse this node", "one side belongs to cluster");
     }

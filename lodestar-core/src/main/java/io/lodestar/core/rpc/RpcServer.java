@@ -46,16 +46,16 @@ public final class RpcServer implements ConnectionListener {
   private final EventLoop loop;
   private final Map<String, Registration<?, ?>> registrations = new HashMap<>();
   private int activeCallCount;
-  private boolean starting;
+  private @Nullable String startingReason;
 
   public RpcServer(EventLoop loop) {
     this.loop = loop;
     registerImmediate(PING, (request, context) -> Empty.INSTANCE);
   }
 
-  /** While {@code starting}, a method that has no handler yet is refused as retriable. */
-  public void setStarting(boolean starting) {
-    this.starting = starting;
+  /** Unless {@code reason} is null, a method that has no handler yet is refused as retriable. */
+  public void setStartingReason(@Nullable String reason) {
+    startingReason = reason;
   }
 
   /** Registers a handler. Call it on the loop, or before the first connection is accepted. */
@@ -131,8 +131,8 @@ public final class RpcServer implements ConnectionListener {
   private Registration<?, ?> getRegistration(String methodName) {
     Registration<?, ?> registration = registrations.get(methodName);
     if (registration == null) {
-      throw starting
-          ? new RpcException(RpcError.UNAVAILABLE, "the node is starting")
+      throw startingReason != null
+          ? new RpcException(RpcError.UNAVAILABLE, startingReason)
           : new RpcException(RpcError.UNKNOWN_METHOD, "unknown method '" + methodName + "'");
     }
     return registration;

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -35,6 +36,9 @@ public record SettingType<T>(String name, Function<String, T> parser) {
   public static final SettingType<Address> ADDRESS = new SettingType<>("HOST:PORT", Address::parse);
   public static final SettingType<List<Address>> ADDRESSES =
       new SettingType<>("HOST:PORT,...", SettingType::parseAddresses);
+
+  public static final SettingType<UUID> UUID_TYPE =
+      new SettingType<>("UUID", SettingType::parseUuid);
 
   /** Returns the type of integers from {@code min} to {@code max}, inclusive. */
   public static SettingType<Integer> ofInteger(int min, int max) {
@@ -102,6 +106,12 @@ public record SettingType<T>(String name, Function<String, T> parser) {
   private static boolean parseBoolean(String text) {
     checkArgument(text.equals("true") || text.equals("false"), "expected true or false");
     return text.equals("true");
+  }
+
+  private static UUID parseUuid(String text) {
+    // UUID.fromString also accepts truncated groups.
+    checkArgument(text.length() == 36, "expected a UUID of 36 characters");
+    return UUID.fromString(text);
   }
 
   private static Path parsePath(String text) {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 
 /** Every server setting. {@code docs/configuration.md} is generated from this class. */
@@ -71,7 +72,16 @@ public final class Settings {
           "`address`",
           config -> List.of(config.get(ADDRESS)),
           "The nodes through which this node finds its cluster, in the same order on every node."
-              + " A new cluster forms once all of them run, with a controller replica on each.");
+              + " `lodestar cluster init` needs all of them, and puts a controller replica on each.");
+
+  public static final Setting<Optional<UUID>> CLUSTER_ID =
+      define(
+          "cluster.id",
+          SettingType.UUID_TYPE.toOptional(),
+          "",
+          "The id that `lodestar cluster init` printed. A node with an empty data directory joins"
+              + " only this cluster; without the setting, it waits for `lodestar cluster init`. A"
+              + " node with data refuses to start with another id.");
 
   public static final Setting<Path> DATA_DIRECTORY =
       defineComputed(

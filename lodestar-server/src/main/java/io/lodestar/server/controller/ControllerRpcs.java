@@ -153,6 +153,9 @@ public final class ControllerRpcs {
    */
   public record FetchMetadata(long knownVersion, int nodeId) {
     public static final FetchMetadata COMPLETE = new FetchMetadata(0, NodeInfo.NO_NODE);
+
+    /** Asks for no metadata. */
+    public static final FetchMetadata NOTHING = new FetchMetadata(Long.MAX_VALUE, NodeInfo.NO_NODE);
   }
 
   /** Holds a delta in the encoding of {@link MetadataCodec}, or null if nothing changed. */

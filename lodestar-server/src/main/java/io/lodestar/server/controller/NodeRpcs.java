@@ -27,6 +27,7 @@ public final class NodeRpcs {
    *
    * @param node with id {@link NodeInfo#NO_NODE} if the node has not joined and asks for no id
    * @param clusterId null until the node has joined
+   * @param expectedClusterId the cluster for which a node without metadata waits, if any
    * @param delta the metadata after the caller's version, if there is any, and the node's is
    *     complete
    * @param metadataVersion 0 until the node has joined
@@ -37,13 +38,21 @@ public final class NodeRpcs {
       NodeInfo node,
       List<Address> seeds,
       @Nullable UUID clusterId,
+      @Nullable UUID expectedClusterId,
       byte @Nullable [] delta,
       List<Integer> lostNodeIds,
       long metadataVersion,
       List<Address> deltaSources) {
     Description withDelta(byte @Nullable [] newDelta) {
       return new Description(
-          node, seeds, clusterId, newDelta, lostNodeIds, metadataVersion, List.of());
+          node,
+          seeds,
+          clusterId,
+          expectedClusterId,
+          newDelta,
+          lostNodeIds,
+          metadataVersion,
+          List.of());
     }
   }
 

@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -16,12 +17,7 @@ import io.lodestar.server.concurrent.Futures;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,13 +35,12 @@ public final class MemberRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(MemberRegistry.class);
   private static final String DIRECTORY = "members";
   private static final Pattern OBJECT_NAME =
-      Pattern.compile(DIRECTORY + "/([-0-9a-f]{36})/([^/]+%3A[0-9]+)");
+      Pattern.compile(DIRECTORY + "/[-0-9a-f]{36}/([^/]+%3A[0-9]+)");
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final BlobStore blobs;
   private final Executor executor;
   private final EventLoop loop;
-  private final Map<UUID, Address> announcedPeers = new TreeMap<>();
 
   public MemberRegistry(BlobStore blobs, Executor executor, EventLoop loop) {
     this.blobs = blobs;
@@ -73,59 +68,17 @@ public final class MemberRegistry {
         });
   }
 
-  /**
-   * Records a node that has said that this one belongs to {@code clusterId}. Call it on the loop.
-   */
-  public void addAnnouncedPeer(UUID clusterId, Address address) {
-    announcedPeers.put(clusterId, address);
-  }
-
-  /** Completes with the other members of each cluster to which {@code address} has belonged. */
-  public CompletableFuture<SortedMap<UUID, List<Address>>> findFormerPeers(Address address) {
-    return listFormerPeers(List.of(address)).thenApply(this::addAnnouncedPeers);
-  }
-
-  /**
-   * Completes with the other members of each cluster to which one of {@code seeds} has belonged. If
-   * the store is not listed within {@code timeoutNanos}, these are only the announced peers.
-   */
-  public CompletableFuture<SortedMap<UUID, List<Address>>> findNonSeedMembers(
-      List<Address> seeds, long timeoutNanos) {
-    return Futures.withTimeout(loop, timeoutNanos, listFormerPeers(seeds))
-        .exceptionally(
-            failure -> {
-              LOG.warn("Cannot list {}: {}", blobs.getLocation(DIRECTORY), failure.toString());
-              return new TreeMap<>();
-            })
-        .thenApply(this::addAnnouncedPeers);
-  }
-
-  private CompletableFuture<SortedMap<UUID, List<Address>>> listFormerPeers(
-      List<Address> addresses) {
+  /** Completes with the address of each node that has started as a member of {@code clusterId}. */
+  public CompletableFuture<List<Address>> listMembers(UUID clusterId) {
     return Futures.callBlocking(
         executor,
         loop,
-        () -> {
-          SortedMap<UUID, List<Address>> clusters = new TreeMap<>();
-          for (String name : blobs.list(DIRECTORY)) {
-            Matcher matcher = OBJECT_NAME.matcher(name);
-            if (matcher.matches()) {
-              clusters
-                  .computeIfAbsent(UUID.fromString(matcher.group(1)), _ -> new ArrayList<>())
-                  .add(Address.parse(URLDecoder.decode(matcher.group(2), UTF_8)));
-            }
-          }
-          clusters.values().removeIf(members -> Collections.disjoint(members, addresses));
-          clusters.values().forEach(members -> members.removeAll(addresses));
-          return clusters;
-        });
-  }
-
-  private SortedMap<UUID, List<Address>> addAnnouncedPeers(
-      SortedMap<UUID, List<Address>> clusters) {
-    announcedPeers.forEach(
-        (clusterId, peer) -> clusters.computeIfAbsent(clusterId, _ -> new ArrayList<>()).add(peer));
-    return clusters;
+        () ->
+            Streams.stream(blobs.list(getDirectory(clusterId)))
+                .map(OBJECT_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(matcher -> Address.parse(URLDecoder.decode(matcher.group(1), UTF_8)))
+                .toList());
   }
 
   /**

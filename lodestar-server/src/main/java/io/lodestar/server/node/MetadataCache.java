@@ -81,11 +81,6 @@ final class MetadataCache {
     return store.hasEverLostData();
   }
 
-  /** See {@link NodeStore#getCreationLocation}. */
-  @Nullable String getCreationLocation() {
-    return store.getCreationLocation();
-  }
-
   /** Durably records that the disk has lost data, and so possibly metadata. */
   CompletableFuture<Empty> markRolledBack() {
     highestEarlierVersion = NodeStore.UNKNOWN_VERSION;

@@ -10,6 +10,8 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Environment;
@@ -52,6 +54,7 @@ public final class Node {
   static final String CONTROLLER_DIRECTORY = "controller";
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final String STARTING_REASON = "the node is starting";
 
   /** A failed start with less free space than this is reported as a full disk. */
   private static final long MIN_FREE_BYTES = 1 << 20;
@@ -72,9 +75,11 @@ public final class Node {
   private final RpcServer rpcServer;
   private final RpcClient rpcClient;
   private final NodeAcceptor acceptor;
+  private final CompletableFuture<Empty> identityStored = new CompletableFuture<>();
   private NodeInfo self;
   private @Nullable UUID clusterId;
   private @Nullable Closeable socket;
+  private @Nullable Joiner joiner;
   private @Nullable MetadataCache cache;
   private volatile @Nullable Member member;
   private @Nullable CompletableFuture<?> stopping;
@@ -95,9 +100,10 @@ public final class Node {
     rpcClient = new RpcClient(environment.getNetwork(), loop);
     acceptor = new NodeAcceptor(loop, rpcServer);
     self = Joiner.describeCandidate(config);
-    rpcServer.setStarting(true);
+    rpcServer.setStartingReason(STARTING_REASON);
     rpcServer.registerImmediate(NodeRpcs.DESCRIBE, (request, _) -> describeSelf(request));
-    SeedAnnouncer.registerRpc(rpcServer, registry);
+    new ClusterInitializer(environment.getNetwork(), loop, registry, new LocalFounder())
+        .registerRpcs(rpcServer);
   }
 
   /** Starts the node, and returns at once. The listener learns of its progress. */
@@ -208,14 +214,20 @@ public final class Node {
     if (stored.metadata() != null) {
       return completedFuture(stored.metadata());
     }
-    var joiner = new Joiner(config, resources.environment().getNetwork(), loop, registry, identity);
-    return joiner.joinCluster().thenCompose(metadata -> storeMembership(metadata, joiner));
+    joiner =
+        new Joiner(
+            config,
+            resources.environment().getNetwork(),
+            loop,
+            registry,
+            identity,
+            reason -> rpcServer.setStartingReason("the node has not joined a cluster: " + reason));
+    return joiner.joinCluster().thenCompose(this::storeMembership);
   }
 
-  private CompletableFuture<ClusterMetadata> storeMembership(
-      ClusterMetadata metadata, Joiner joiner) {
-    boolean hasRejoined = joiner.mayHaveRejoined(metadata);
-    boolean hasRecordedCreation = joiner.hasRecordedCreation();
+  private CompletableFuture<ClusterMetadata> storeMembership(Joiner.Membership membership) {
+    rpcServer.setStartingReason(STARTING_REASON);
+    ClusterMetadata metadata = membership.metadata();
     // A node that returns with a new disk keeps its shard count, by which its peers address it.
     NodeInfo joined = requireNonNull(metadata.findMember(self.address()));
     var identity =
@@ -225,11 +237,8 @@ public final class Node {
             storeExecutor,
             loop,
             () -> {
-              if (hasRejoined) {
+              if (membership.mayHaveRejoined()) {
                 store.recordDataLoss();
-              }
-              if (hasRecordedCreation) {
-                store.writeCreationLocation(config.get(Settings.BLOB_LOCATION));
               }
               store.writeMetadata(metadata);
               store.writeIdentity(identity);
@@ -243,6 +252,16 @@ public final class Node {
   }
 
   private void adoptIdentity(NodeStore.Identity identity) {
+    UUID configuredId = config.get(Settings.CLUSTER_ID).orElse(null);
+    if (configuredId == null) {
+      LOG.info(
+          "Add cluster.id={} to the settings, so that this node rejoins after the loss of its disk",
+          identity.clusterId());
+    } else if (!configuredId.equals(identity.clusterId())) {
+      throw new ConfigException(
+          "cluster.id=%s, but %s belongs to cluster %s"
+              .formatted(configuredId, config.get(Settings.DATA_DIRECTORY), identity.clusterId()));
+    }
     if (!identity.address().equals(self.address())
         || (self.id() != NodeInfo.NO_NODE && self.id() != identity.nodeId())) {
       throw new ConfigException(
@@ -258,6 +277,8 @@ public final class Node {
     self = new NodeInfo(identity.nodeId(), self.address(), self.rack(), identity.shardCount());
     clusterId = identity.clusterId();
     listener.onClusterJoined(identity.clusterId());
+    // Asynchronously, so that the callers find the metadata too.
+    loop.execute(() -> identityStored.complete(Empty.INSTANCE));
   }
 
   private CompletableFuture<Member> openMember(ClusterMetadata metadata, List<Integer> lostNodes) {
@@ -300,7 +321,7 @@ public final class Node {
     new ClockSynchronizer(
             context.self().id(), loop, context.rpcClient(), context.metadata(), context.clock())
         .start(context.rpcServer());
-    SeedAnnouncer.announceMember(context, () -> stopping != null);
+
     return Member.open(context, resources, leaderClient, newCache, registry, this::markReady);
   }
 
@@ -311,7 +332,7 @@ public final class Node {
     opened.start();
     member = opened;
     acceptor.setMember(opened);
-    rpcServer.setStarting(false);
+    rpcServer.setStartingReason(null);
     LOG.info(
         "Started node {} of cluster {} with {} shards", self.id(), clusterId, self.shardCount());
     listener.onStarted();
@@ -347,6 +368,7 @@ public final class Node {
         self,
         config.get(Settings.SEEDS),
         clusterId,
+        joiner == null ? null : joiner.getExpectedClusterId(),
         cache == null ? null : cache.getDelta(request.knownVersion(), request.nodeId()),
         cache == null ? List.of() : cache.listUnrecordedLostNodes(),
         cache == null ? 0 : cache.getMetadata().version(),
@@ -376,6 +398,30 @@ public final class Node {
       }
     } catch (IOException e) {
       LOG.warn("Cannot close the listening socket", e);
+    }
+  }
+
+  private final class LocalFounder implements ClusterInitializer.Founder {
+    @Override
+    public NodeRpcs.Description describeSelf() {
+      return Node.this.describeSelf(ControllerRpcs.FetchMetadata.NOTHING);
+    }
+
+    @Override
+    public CompletableFuture<Empty> createCluster(ClusterMetadata metadata) {
+      requireNonNull(joiner).adoptNewCluster(metadata);
+      return identityStored.copy();
+    }
+
+    @Override
+    public CompletableFuture<Empty> joinCluster(UUID newClusterId) {
+      if (joiner != null) {
+        joiner.expectCluster(newClusterId);
+      } else if (!newClusterId.equals(clusterId)) {
+        throw new RpcException(
+            RpcError.ALREADY_EXISTS, self.address() + " belongs to cluster " + clusterId);
+      }
+      return identityStored.copy();
     }
   }
 }

@@ -40,8 +40,6 @@ final class NodeStore {
   /** Which member of which cluster the data directory belongs to. */
   record Identity(UUID clusterId, int nodeId, Address address, int shardCount) {}
 
-  private record Creation(String blobLocation) {}
-
   private record LostNodes(List<Integer> nodeIds) {}
 
   private final Disk disk;
@@ -51,9 +49,8 @@ final class NodeStore {
   private final Path versionFile;
   private final Path lostNodesFile;
   private final Path dataLossFile;
-  private final Path creationFile;
+
   private volatile boolean hasEverLostData;
-  private volatile @Nullable String creationLocation;
 
   /**
    * No replica has acted on a later version of the metadata. A new directory may replace one that
@@ -72,7 +69,6 @@ final class NodeStore {
     versionFile = directory.resolve("metadata-version");
     lostNodesFile = directory.resolve("lost-nodes");
     dataLossFile = directory.resolve("data-loss");
-    creationFile = directory.resolve("creation");
   }
 
   /** Returns null for a new data directory. */
@@ -83,9 +79,6 @@ final class NodeStore {
     hasEverLostData = disk.exists(dataLossFile);
     List<byte[]> records = readRecords(identityFile);
     if (!records.isEmpty()) {
-      for (byte[] record : readRecords(creationFile)) {
-        creationLocation = Json.decode(record, Creation.class).blobLocation();
-      }
       return Json.decode(records.getFirst(), Identity.class);
     }
     // Replicas of an unknown node must never be taken for this one's.
@@ -97,6 +90,12 @@ final class NodeStore {
               + " to rebuild the node from its peers");
     }
     return null;
+  }
+
+  /** Changes nothing, so another process may call it while the node runs. */
+  @Nullable UUID readClusterId() throws IOException {
+    List<byte[]> records = readRecords(identityFile);
+    return records.isEmpty() ? null : Json.decode(records.getFirst(), Identity.class).clusterId();
   }
 
   void writeIdentity(Identity identity) throws IOException {
@@ -213,19 +212,6 @@ final class NodeStore {
       disk.syncDirectory(directory);
       hasEverLostData = true;
     }
-  }
-
-  /**
-   * Returns the 'blob.location' in which this node, as a sole seed, recorded the creation of its
-   * cluster, or null. May be called on any thread.
-   */
-  @Nullable String getCreationLocation() {
-    return creationLocation;
-  }
-
-  void writeCreationLocation(String blobLocation) throws IOException {
-    disk.writeFileAtomically(creationFile, encodeRecord(Json.encode(new Creation(blobLocation))));
-    creationLocation = blobLocation;
   }
 
   long getFreeBytes() throws IOException {

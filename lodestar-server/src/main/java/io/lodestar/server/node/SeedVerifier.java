@@ -1,6 +1,5 @@
 package io.lodestar.server.node;
 
-import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -71,8 +70,7 @@ final class SeedVerifier {
 
   /** Gives the reason for which {@code seed} refuses this node, if it does. */
   private CompletableFuture<Optional<String>> checkRefusal(Address seed) {
-    return NodeRpcs.describeNode(
-            rpcClient, seed, new ControllerRpcs.FetchMetadata(Long.MAX_VALUE, NodeInfo.NO_NODE))
+    return NodeRpcs.describeNode(rpcClient, seed, ControllerRpcs.FetchMetadata.NOTHING)
         .handle(
             (description, failure) ->
                 failure != null

@@ -8,13 +8,16 @@ import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.server.config.Machine;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
+import io.lodestar.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +76,11 @@ public final class ServerMain {
         case Throwable failure -> throw new IllegalStateException(failure);
       }
     }
+  }
+
+  /** Returns the cluster to which {@code dataDirectory} belongs, if it has an identity. */
+  public static Optional<UUID> readClusterId(Path dataDirectory) throws IOException {
+    return Optional.ofNullable(new NodeStore(new LocalDisk(), dataDirectory).readClusterId());
   }
 
   private static void restrictStoredData(ServerConfig config) {

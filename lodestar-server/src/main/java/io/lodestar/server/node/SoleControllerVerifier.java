@@ -9,7 +9,6 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
@@ -57,7 +56,8 @@ final class SoleControllerVerifier {
       node.controlLoop().schedule(RETRY_DELAY_NANOS, this::verifyMetadata);
       return;
     }
-    checkMounted()
+    registry
+        .checkMounted(cache.getMetadata())
         .thenCompose(_ -> listRegisteredPeers())
         .thenCompose(this::fetchFromPeers)
         .whenComplete(
@@ -96,28 +96,12 @@ final class SoleControllerVerifier {
     stopped = true;
   }
 
-  /**
-   * A cluster without tables may have changed its 'blob.location'. Like a sole seed with an empty
-   * disk, it can then only listen for its peers. At the location of its creation, it must find the
-   * record of that.
-   */
-  private CompletableFuture<Empty> checkMounted() {
-    CompletableFuture<Empty> mounted = registry.checkMounted(cache.getMetadata());
-    return cache.getMetadata().tables().isEmpty()
-            && !node.config().get(Settings.BLOB_LOCATION).equals(cache.getCreationLocation())
-        ? mounted.exceptionallyCompose(
-            _ -> Futures.sleep(node.controlLoop(), SeedAnnouncer.LISTENING_NANOS))
-        : mounted;
-  }
-
   private boolean isSoleHost() {
     return cache.getMetadata().controller().getHosts().equals(List.of(node.self().id()));
   }
 
   private CompletableFuture<List<Address>> listRegisteredPeers() {
-    return registry
-        .findFormerPeers(node.self().address())
-        .thenApply(clusters -> clusters.getOrDefault(cache.getMetadata().clusterId(), List.of()));
+    return registry.listMembers(cache.getMetadata().clusterId());
   }
 
   /** A node registers after its join, so metadata from after the listing has every member in it. */

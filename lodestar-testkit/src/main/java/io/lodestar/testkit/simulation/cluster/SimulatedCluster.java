@@ -9,10 +9,14 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.parquet.RangeSource;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.node.ClusterInitializer;
+import io.lodestar.server.node.ClusterInitializer.ClusterId;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.testkit.simulation.SimulatedProcess;
@@ -24,12 +28,16 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.io.RangeReadable;
+import org.jspecify.annotations.Nullable;
 
 /** Production nodes and a blob store in a {@link Simulation}. */
 public final class SimulatedCluster {
@@ -74,10 +82,37 @@ public final class SimulatedCluster {
     this.blobs = blobs;
     this.simulation = simulation;
     settings.putAll(overrides);
+    var clusterId = new UUID(simulation.getRandom().nextLong(), simulation.getRandom().nextLong());
+    setClusterId(clusterId);
     for (int i = 0; i < nodeCount; i++) {
       startNode(listAddresses(Math.min(nodeCount, MAX_SEED_COUNT)));
     }
+    pollUntil(
+        "the cluster is created",
+        () -> {
+          var attempt = initializeCluster(nodes.getFirst(), clusterId);
+          simulation.runUntil("the attempt has ended", TIMEOUT, attempt::isDone);
+          return !attempt.isCompletedExceptionally();
+        });
     awaitHealthy();
+  }
+
+  /** Sets {@code cluster.id} for the starts from now on, or removes it. */
+  public void setClusterId(@Nullable UUID clusterId) {
+    settings.put(Settings.CLUSTER_ID.name(), Objects.toString(clusterId, ""));
+  }
+
+  /** Makes one attempt of {@code lodestar cluster init} through {@code node}. */
+  public CompletableFuture<UUID> initializeCluster(SimulatedNode node, UUID newClusterId) {
+    SimulatedProcess process = simulation.startProcess("init-" + newClusterId);
+    return new RpcClient(process.getNetwork(), process.newEventLoop("init"))
+        .call(
+            SimulatedNode.getAddress(node.getId()),
+            ClusterInitializer.INITIALIZE,
+            new ClusterId(newClusterId),
+            TIMEOUT.toNanos())
+        .thenApply(ClusterId::value)
+        .whenComplete((_, _) -> simulation.schedule(Duration.ZERO, process::kill));
   }
 
   public Simulation getSimulation() {

@@ -4,6 +4,7 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import com.google.common.collect.Sets;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,7 +129,43 @@ final class MajorityLoss {
     simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(3000)));
   }
 
-  private static void declareLost(Workload workload, SimulatedNode node) {
+  /** Follows the command's advice if only partial nodes have the newest metadata. */
+  private void declareLost(Workload workload, SimulatedNode node) {
+    try {
+      callRemoveNode(workload, node);
+    } catch (CompletionException e) {
+      List<SimulatedNode> blockers = listPartialNodesAheadOfCompleteOnes();
+      if (blockers.isEmpty() || !e.toString().contains("no reachable node has all of metadata")) {
+        throw e;
+      }
+      logger.info("Stopping {} until the losses are declared", blockers);
+      blockers.forEach(SimulatedNode::kill);
+      // The fault schedule may restart a node that is down.
+      blockers.forEach(blocker -> simulation.getNetwork().isolate(blocker.getHostName()));
+      nodes.subList(0, 2).forEach(victim -> callRemoveNode(workload, victim));
+      simulation.getNetwork().heal();
+      blockers.forEach(SimulatedNode::start);
+    }
+  }
+
+  private List<SimulatedNode> listPartialNodesAheadOfCompleteOnes() {
+    long completeVersion =
+        nodes.stream()
+            .flatMap(node -> node.findMetadata().stream())
+            .filter(metadata -> !metadata.partial())
+            .mapToLong(ClusterMetadata::version)
+            .max()
+            .orElse(0);
+    return nodes.stream()
+        .filter(
+            node ->
+                node.findMetadata()
+                    .filter(metadata -> metadata.version() > completeVersion)
+                    .isPresent())
+        .toList();
+  }
+
+  private static void callRemoveNode(Workload workload, SimulatedNode node) {
     var request = new AdminRpcs.RemoveNode(node.getId(), true);
     workload.await(
         node + " is declared lost",

@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.controller;
 
 import static io.lodestar.testkit.simulation.controller.SimulatedAdmin.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -10,7 +11,6 @@ import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Faults around the creation of a bucket or of a cluster, where empty disks are normal. */
 class BootstrapTest {
   private static final Row KEY = Row.of("id", 1L);
+
+  private static final UUID NEW_CLUSTER_ID = new UUID(1, 1);
 
   private final Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster;
@@ -138,7 +140,7 @@ class BootstrapTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soleSeedStartsAnewOnlyAfterEveryNodeIsLostAndKeepsTheirHistory(boolean peersReturn) {
+  void soleSeedStartsAnewOnlyAfterInitAndKeepsTheFormerHistory(boolean peersReturn) {
     growFromSoleSeed();
     SimulatedNode seed = cluster.getNode(1);
     UUID clusterId = getClusterId(seed);
@@ -150,10 +152,18 @@ class BootstrapTest {
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(seed.findMetadata()).isEmpty();
 
+    assertThatThrownBy(() -> admin.await(cluster.initializeCluster(seed, NEW_CLUSTER_ID)))
+        .hasMessageContaining("has cluster.id=" + clusterId);
+
+    seed.kill();
+    cluster.setClusterId(null);
+    seed.start();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(seed.findMetadata()).isEmpty();
+    admin.await(cluster.initializeCluster(seed, NEW_CLUSTER_ID));
     if (peersReturn) {
+      cluster.setClusterId(NEW_CLUSTER_ID);
       cluster.getNodes().forEach(SimulatedNode::start);
-    } else {
-      objects.keySet().removeIf(location -> location.contains("/members/" + clusterId));
     }
     cluster.pollUntil("the seed has started", () -> seed.findMetadata().isPresent());
     assertThat(getClusterId(seed)).isNotEqualTo(clusterId);
@@ -166,17 +176,20 @@ class BootstrapTest {
   }
 
   @Test
-  void soleSeedWithEmptyDiskAndEmptyStoreRejoinsItsCluster() {
+  void soleSeedWithEmptyDiskAndEmptyStoreRejoinsOnceItsSeedsNameAMember() {
     Table table = growFromSoleSeed();
 
     assertSeedCreatesNoCluster();
+    assertThat(cluster.getNode(1).findMetadata()).isEmpty();
 
+    cluster.getNode(1).kill();
+    cluster.makeAllNodesSeeds();
+    cluster.getNode(1).start();
     cluster.awaitHealthy();
     assertRow(table);
   }
 
   @Test
-  @ExpectedFailure(bug = "sole-seed-creates-second-cluster", symptom = "the seed's cluster")
   void soleSeedWithEmptyDiskAndEmptyStoreWaitsForUnreachablePeers() {
     growFromSoleSeed();
     cluster.partitionFromNodes(cluster.getNode(1));

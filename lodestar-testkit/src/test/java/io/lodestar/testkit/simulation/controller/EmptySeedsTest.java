@@ -7,7 +7,6 @@ import io.lodestar.client.Table;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.config.Settings;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -17,7 +16,6 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +31,8 @@ class EmptySeedsTest {
     FAILING,
     UNMOUNTED
   }
+
+  private static final UUID NEW_CLUSTER_ID = new UUID(1, 1);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 6, Map.of());
@@ -72,6 +72,11 @@ class EmptySeedsTest {
     } else if (storeState == StoreState.UNMOUNTED) {
       seeds.forEach(seed -> seed.mountBlobs(new MemoryFileIO()));
     }
+    if (storeState != StoreState.AVAILABLE) {
+      assertThat(startSeeds()).as("the clusters while no member is known").isEmpty();
+      seeds.forEach(SimulatedNode::kill);
+      cluster.makeAllNodesSeeds();
+    }
 
     assertThat(startSeeds()).containsExactly(clusterId, clusterId, clusterId);
     assertRow(admin);
@@ -102,7 +107,7 @@ class EmptySeedsTest {
     simulation.runFor(Duration.ofSeconds(10));
     cluster.setSeeds(listAddresses(seeds));
 
-    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+    assertSeedsFormNewCluster(seeds);
   }
 
   @Test
@@ -114,7 +119,7 @@ class EmptySeedsTest {
     simulation.runFor(Duration.ofSeconds(10));
     cluster.setSeeds(listAddresses(seeds));
 
-    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+    assertSeedsFormNewCluster(seeds);
   }
 
   @Test
@@ -130,7 +135,7 @@ class EmptySeedsTest {
     simulation.runFor(Duration.ofSeconds(10));
     cluster.setSeeds(listAddresses(seeds));
 
-    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+    assertSeedsFormNewCluster(seeds);
   }
 
   @Test
@@ -143,20 +148,13 @@ class EmptySeedsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "single-node-joins-former-cluster", symptom = "the single node's cluster")
   void singleNodeAtReleasedAddressFormsItsOwnCluster() {
     removeSeeds();
     restartPeersAsSeeds();
     SimulatedNode node = seeds.getFirst();
     cluster.setSeeds(listAddresses(List.of(node)));
 
-    node.start();
-    simulation.runFor(Duration.ofSeconds(30));
-
-    assertThat(node.findMetadata().map(ClusterMetadata::clusterId))
-        .as("the single node's cluster")
-        .isPresent()
-        .isNotEqualTo(Optional.of(clusterId));
+    assertSeedsFormNewCluster(List.of(node));
   }
 
   @Test
@@ -167,21 +165,22 @@ class EmptySeedsTest {
     cluster.setSeeds(listAddresses(List.of(node)));
     node.mountBlobs(new MemoryFileIO());
 
-    node.start();
-    simulation.runFor(Duration.ofSeconds(30));
-
-    assertThat(node.findMetadata().map(ClusterMetadata::clusterId)).get().isNotEqualTo(clusterId);
+    assertSeedsFormNewCluster(List.of(node));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void seedsCreateClusterForRestoreAfterLossOfAllNodes(boolean peersReturn) {
     peers.forEach(peer -> peer.replaceDisk(new MemoryDisk()));
-    if (peersReturn) {
-      peers.forEach(SimulatedNode::start);
-    }
+    assertThat(startSeeds()).as("the clusters with the former cluster.id").isEmpty();
+    seeds.forEach(SimulatedNode::kill);
 
-    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+    assertSeedsFormNewCluster(seeds);
+    if (peersReturn) {
+      cluster.setClusterId(NEW_CLUSTER_ID);
+      peers.forEach(SimulatedNode::start);
+      cluster.awaitHealthy();
+    }
     var newAdmin = new SimulatedAdmin(cluster);
     newAdmin.await(newAdmin.getClient().getAdmin().restoreTableAsync("stock", "stock", null, 3));
     assertRow(newAdmin);
@@ -192,15 +191,33 @@ class EmptySeedsTest {
     peers.forEach(SimulatedNode::destroy);
     cluster.getBlobs().setFaultInjector((_, _) -> true);
 
-    assertThat(startSeeds()).hasSize(3).doesNotContain(clusterId);
+    assertSeedsFormNewCluster(seeds);
   }
 
   @Test
-  @ExpectedFailure(bug = "empty-seeds-miss-stopped-cluster", symptom = "the seeds' clusters")
   void seedsWaitForStoppedMembers() {
     peers.forEach(SimulatedNode::kill);
 
     assertThat(startSeeds()).as("the seeds' clusters").isEmpty();
+
+    peers.forEach(SimulatedNode::start);
+    assertThat(startSeeds()).containsExactly(clusterId, clusterId, clusterId);
+    assertRow(admin);
+  }
+
+  /** Starts {@code nodes} without a cluster id. They must join nothing before the init. */
+  private void assertSeedsFormNewCluster(List<SimulatedNode> nodes) {
+    cluster.setClusterId(null);
+    nodes.forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(nodes).allMatch(node -> node.isRunning() && node.findMetadata().isEmpty());
+
+    admin.await(cluster.initializeCluster(nodes.getFirst(), NEW_CLUSTER_ID));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(nodes)
+        .map(node -> node.findMetadata().orElseThrow().clusterId())
+        .containsOnly(NEW_CLUSTER_ID);
   }
 
   /** Returns the cluster id of each seed that belongs to a cluster 30 s after the start. */

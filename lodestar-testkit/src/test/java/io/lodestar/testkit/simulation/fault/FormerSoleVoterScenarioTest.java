@@ -92,31 +92,23 @@ class FormerSoleVoterScenarioTest {
   }
 
   @Test
-  void backupWithoutTablesHearsItsPeersWithoutBlobStore() throws IOException {
-    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ false, /* knowsLocation= */ false);
+  void backupWithoutTablesLeadsNothingBesideItsPeersWithoutBlobStore() throws IOException {
+    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ false);
   }
 
   @Test
   void backupWithoutTablesWaitsForUnreachablePeersWithoutBlobStore() throws IOException {
-    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ true, /* knowsLocation= */ true);
+    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ true);
   }
 
-  @Test
-  @ExpectedFailure(bug = "sole-voter-trusts-empty-registry", symptom = "the old disk leads")
-  void backupWithoutTablesWaitsForUnreachablePeersAtUnknownBlobLocation() throws IOException {
-    assertBackupWithoutTablesDoesNotLead(/* isPartitioned= */ true, /* knowsLocation= */ false);
-  }
-
-  private static void assertBackupWithoutTablesDoesNotLead(
-      boolean isPartitioned, boolean knowsLocation) throws IOException {
+  private static void assertBackupWithoutTablesDoesNotLead(boolean isPartitioned)
+      throws IOException {
     var simulation = new Simulation(1);
     var cluster = new SimulatedCluster(simulation, 1, Map.of());
     cluster.awaitHealthy();
     SimulatedNode seed = cluster.getNode(1);
     MemoryDisk backup = seed.getDisk().copy();
-    if (!knowsLocation) {
-      backup.deleteFile(Path.of("/data/creation"));
-    }
+
     cluster.addNodeThroughSoleSeed();
     cluster.addNodeThroughSoleSeed();
     cluster.pollUntil("the controller has three replicas", () -> cluster.isFullyReplicated(3));

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The status while all nodes send heartbeats, and something else has failed. */
@@ -73,8 +74,13 @@ class HealthScenarioTest {
     scenario.stopLoad();
     scenario.listFollowers().forEach(node -> node.getDisk().setCapacityBytes(0));
     scenario.runMillis(1000);
-    var write = scenario.client.write(Scenario.addStock(1));
-    scenario.runMillis(6000);
+    // A follower's spare segment may still have room for the first writes.
+    var operation = new Operation(Operation.Kind.UPSERT, KEY, 1, "n".repeat(20_000));
+    CompletableFuture<?> write = CompletableFuture.completedFuture(operation);
+    for (int writeCount = 0; writeCount < 10 && write.isDone(); writeCount++) {
+      write = scenario.client.write(operation);
+      scenario.runMillis(6000);
+    }
 
     assertThat(write).isNotDone();
     assertThat(scenario.fetchStatus().problems())
