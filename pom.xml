@@ -19,6 +19,7 @@
     <module>lodestar-testkit</module>
     <module>lodestar-bench</module>
     <module>lodestar-check</module>
+    <module>lodestar-kafka</module>
     <module>lodestar-cli</module>
     <module>lodestar-flink</module>
     <module>lodestar-model-test</module>
@@ -29,6 +30,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <flink.version>2.3.0</flink.version>
     <iceberg.version>1.12.0</iceberg.version>
+    <kafka.version>4.4.0</kafka.version>
     <excludedGroups>integration</excludedGroups>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>

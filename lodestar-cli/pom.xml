@@ -30,6 +30,13 @@
       <artifactId>lodestar-bench</artifactId>
     </dependency>
     <dependency>
+      <!-- Only "lodestar kafka-gateway" gets it and its libraries on the class path. -->
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-kafka</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
@@ -126,7 +133,7 @@
                 <phase>package</phase>
                 <goals><goal>add-third-party</goal></goals>
                 <configuration>
-                  <includedScopes>compile,runtime</includedScopes>
+                  <includedScopes>compile,runtime,provided</includedScopes>
                   <excludedGroups>io\.lodestar</excludedGroups>
                   <failOnMissing>true</failOnMissing>
                   <force>true</force>

@@ -15,6 +15,7 @@ import io.lodestar.cli.data.ReadersCommand;
 import io.lodestar.cli.data.ScanCommand;
 import io.lodestar.cli.data.TableCommand;
 import io.lodestar.cli.data.WriteCommand;
+import io.lodestar.cli.kafka.KafkaGatewayCommand;
 import io.lodestar.cli.load.ImportCommand;
 import io.lodestar.cli.output.OutputClosedException;
 import io.lodestar.cli.security.CertsCommand;
@@ -61,6 +62,7 @@ public final class Main {
           ClusterCommand.class,
           ServerCommand.class,
           NodeCommand.class,
+          KafkaGatewayCommand.class,
           BenchCommand.class,
           DemoCommand.class);
 

@@ -98,6 +98,7 @@ class ModuleBoundaryTest {
             "testkit",
             "bench",
             "check",
+            "kafka",
             "cli")) {
       modules = modules.layer(name).definedBy("io.lodestar." + name + "..");
     }
@@ -123,6 +124,10 @@ class ModuleBoundaryTest {
         .whereLayer("check")
         .mayOnlyAccessLayers("core", "client", "launcher", "testkit")
         .whereLayer("bench")
+        .mayOnlyBeAccessedByLayers("cli")
+        .whereLayer("kafka")
+        .mayOnlyAccessLayers("core", "client")
+        .whereLayer("kafka")
         .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()

@@ -78,7 +78,7 @@ public final class LocalCluster {
     this.spec = spec;
     this.lifetime = lifetime;
     PrivateFiles.restrictDirectory(
-        directory, "cluster\\.json(\\.tmp)?|blob|node-\\d+", Runnable::run);
+        directory, "cluster\\.json(\\.tmp)?|blob|kafka|node-\\d+", Runnable::run);
   }
 
   public static boolean exists(Path directory) {

@@ -12,12 +12,14 @@ import io.lodestar.launcher.ClusterInitClient;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.LocalCluster;
 import io.lodestar.launcher.LocalCluster.Lifetime;
+import io.lodestar.launcher.LocalGateway;
 import io.lodestar.launcher.LocalNode;
 import io.lodestar.server.config.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -110,6 +112,8 @@ public final class ClusterCommand {
               paramLabel = "ID",
               description = "Starts only this node, and waits only until it listens.")
           @Nullable Integer nodeId,
+      @Option(names = "--kafka", description = "Also starts a Kafka gateway, at later starts too.")
+          boolean startsGateway,
       @Mixin OutputOptions output) {
     LocalCluster existing =
         LocalCluster.exists(directory.path)
@@ -135,6 +139,9 @@ public final class ClusterCommand {
       } else {
         cluster.start();
       }
+      if (startsGateway || (nodeId == null && LocalGateway.findGateway(cluster) != null)) {
+        LocalGateway.startGateway(cluster);
+      }
     } catch (IllegalStateException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }
@@ -157,6 +164,7 @@ public final class ClusterCommand {
     if (nodeId != null) {
       cluster.getNode(nodeId).stop();
     } else {
+      Optional.ofNullable(LocalGateway.findGateway(cluster)).ifPresent(LocalGateway::stop);
       cluster.stop();
     }
     return ExitCodes.SUCCESS;
@@ -169,15 +177,19 @@ public final class ClusterCommand {
   }
 
   private static void printNodes(LocalCluster cluster, OutputOptions output) {
+    LocalGateway gateway = LocalGateway.findGateway(cluster);
+    String kafkaAddress =
+        gateway == null || gateway.findProcess().isEmpty() ? null : gateway.getAddress().toString();
     try (ResultPrinter printer =
-        output.openPrinter("id", "address", "pid", "data_dir", "http_address")) {
+        output.openPrinter("id", "address", "pid", "data_dir", "http_address", "kafka_address")) {
       for (LocalNode node : cluster.getNodes()) {
         printer.print(
             node.getId(),
             node.getAddress().toString(),
             node.findProcess().map(ProcessHandle::pid).orElse(null),
             node.getDataDirectory().toString(),
-            node.getHttpAddress().toString());
+            node.getHttpAddress().toString(),
+            kafkaAddress);
       }
     }
   }

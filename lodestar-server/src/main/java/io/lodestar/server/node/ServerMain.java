@@ -96,7 +96,8 @@ public final class ServerMain {
     }
   }
 
-  private static void exitWithParent() {
+  /** Ends this process with the one that {@link #PARENT_PID_PROPERTY} names, if any. */
+  public static void exitWithParent() {
     Long parentPid = Long.getLong(PARENT_PID_PROPERTY);
     if (parentPid != null) {
       ProcessHandle.of(parentPid)

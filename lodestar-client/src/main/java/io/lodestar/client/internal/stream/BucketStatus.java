@@ -6,4 +6,4 @@ package io.lodestar.client.internal.stream;
  * @param endOffset exclusive; it covers every write that was acknowledged before the request
  */
 public record BucketStatus(
-    int bucket, int leaderId, long hotStartOffset, long tieredOffset, long endOffset) {}
+    int bucket, int leaderId, long hotStartOffset, long tieredOffset, long endOffset, int epoch) {}

@@ -225,7 +225,8 @@ public final class OffsetFinder {
         answer.leaderId(),
         answer.hotStartOffset(),
         answer.tieredOffset(),
-        answer.offset());
+        answer.offset(),
+        answer.epoch());
   }
 
   private static <T> Map<Integer, T> mapAnswers(

@@ -1,0 +1,2 @@
+/** The command that runs the Kafka gateway. */
+package io.lodestar.cli.kafka;

@@ -1,0 +1,169 @@
+package io.lodestar.cli.kafka;
+
+import static io.lodestar.cli.kafka.GatewayFixture.TIMEOUT;
+import static io.lodestar.cli.kafka.GatewayFixture.listPartitions;
+import static io.lodestar.cli.kafka.ItemWriter.BUCKET_COUNT;
+import static io.lodestar.cli.kafka.ReceivedRecord.assertChanges;
+import static io.lodestar.cli.kafka.ReceivedRecord.pollOnce;
+import static io.lodestar.cli.kafka.ReceivedRecord.pollRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.launcher.LocalGateway;
+import io.lodestar.launcher.Polling;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Consumers while gateways and nodes fail. */
+@Timeout(600)
+class KafkaFaultIT {
+  private GatewayFixture fixture;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    fixture = new GatewayFixture(directory, 3, 2);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void consumerReadsEachChangeOnceWhileGatewaysAndLeadersFail() {
+    var items = new ItemWriter(fixture, "items");
+    fixture.writeUntilCold("items", () -> items.writeChanges(100));
+    LocalGateway first = fixture.gateways.getFirst();
+    LocalGateway second = fixture.gateways.getLast();
+    List<Runnable> faults =
+        List.of(
+            first::kill,
+            () -> fixture.cluster.killNode(1),
+            () -> {
+              fixture.startGateway(first);
+              fixture.cluster.startNode(1);
+            },
+            second::pause,
+            () -> fixture.cluster.pauseNode(2),
+            () -> {
+              second.resume();
+              fixture.cluster.resumeNode(2);
+              first.kill();
+            });
+    items.startWriting();
+    try (var consumer = fixture.newConsumer(Map.of("request.timeout.ms", 5000))) {
+      consumer.assign(listPartitions("items.changes", BUCKET_COUNT));
+      List<ReceivedRecord> records = pollRecords(consumer, 1);
+      for (Runnable fault : faults) {
+        fault.run();
+        records.addAll(pollUntilCurrent(consumer));
+      }
+      items.stopWriting();
+      List<JsonNode> changes = fixture.listChanges("items");
+      records.addAll(pollRecords(consumer, changes.size() - records.size()));
+
+      assertChanges("items.changes", records, changes);
+    }
+  }
+
+  @Test
+  void declaredLossStopsOnlyTheConsumersThatReadLostChanges() {
+    Table table = fixture.createTable("stock", Schema.parse("id INT", "id"), 1);
+    var partition = new TopicPartition("stock", 0);
+    fixture.writeUntilCold("stock", () -> table.upsertRow(Row.of("id", 0)));
+    int keptCount = fixture.listChanges("stock").size();
+    try (var ahead = fixture.newConsumer(Map.of());
+        var behind = fixture.newConsumer(Map.of("max.poll.records", 1));
+        var resumed = fixture.newConsumer(Map.of("auto.offset.reset", "none"))) {
+      List.of(ahead, behind, resumed).forEach(consumer -> consumer.assign(List.of(partition)));
+      pollRecords(behind, 1);
+      behind.pause(List.of(partition));
+      waitUntilTiered(keptCount);
+      fixture.cluster.stopBlobStore();
+      fixture.cluster.stopNode(3);
+      IntStream.range(100, 105).forEach(id -> table.upsertRow(Row.of("id", id)));
+      pollRecords(ahead, keptCount + 5);
+
+      loseFirstTwoNodes();
+      Table recovered = fixture.client.openTable("stock");
+      IntStream.range(200, 210).forEach(id -> recovered.upsertRow(Row.of("id", id)));
+
+      assertThatThrownBy(() -> ahead.poll(TIMEOUT))
+          .hasMessageContaining(KafkaGatewayIT.INVALID_POSITION);
+      resumed.seek(partition, new OffsetAndMetadata(keptCount + 5, Optional.of(0), ""));
+      assertThatThrownBy(() -> resumed.poll(TIMEOUT)).isInstanceOf(LogTruncationException.class);
+      behind.resume(List.of(partition));
+      assertThat(pollRecords(behind, keptCount + 9).subList(keptCount - 1, keptCount + 9))
+          .map(ReceivedRecord::key)
+          .isEqualTo(IntStream.range(200, 210).mapToObj(id -> "{\"id\":" + id + "}").toList());
+    }
+  }
+
+  private void waitUntilTiered(int offset) {
+    Polling.waitUntil(
+        "offset " + offset + " is tiered",
+        TIMEOUT,
+        () ->
+            fixture
+                .runCommand("table", "buckets", "stock")
+                .getField("tiered_offset")
+                .equals(List.of(String.valueOf(offset))));
+  }
+
+  private void loseFirstTwoNodes() {
+    List.of(1, 2).forEach(fixture.cluster::killNode);
+    fixture.cluster.startBlobStore();
+    fixture.cluster.startNode(3);
+    for (int nodeId : List.of(1, 2)) {
+      Polling.waitUntil(
+          "node " + nodeId + " is declared lost",
+          TIMEOUT,
+          () -> {
+            try {
+              fixture.client.getAdmin().removeLostNode(nodeId);
+              return true;
+            } catch (LodestarException e) {
+              return false;
+            }
+          });
+    }
+  }
+
+  /** Polls until every partition has delivered a change that was written after this call. */
+  private static List<ReceivedRecord> pollUntilCurrent(KafkaConsumer<String, String> consumer) {
+    long startMillis = System.currentTimeMillis();
+    List<ReceivedRecord> records = new ArrayList<>();
+    Polling.waitUntil(
+        "every partition has a new change",
+        TIMEOUT,
+        () -> {
+          records.addAll(pollOnce(consumer));
+          return records.stream()
+                  .filter(record -> record.timestampMillis() > startMillis)
+                  .map(ReceivedRecord::partition)
+                  .distinct()
+                  .count()
+              == BUCKET_COUNT;
+        });
+    System.out.printf("current after %d ms%n", System.currentTimeMillis() - startMillis);
+    return records;
+  }
+}

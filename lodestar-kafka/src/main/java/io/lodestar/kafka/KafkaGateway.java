@@ -1,0 +1,125 @@
+package io.lodestar.kafka;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.client.Lodestar;
+import io.lodestar.core.net.TlsContexts;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.security.Credentials;
+import io.lodestar.kafka.cluster.GatewayMembership;
+import io.lodestar.kafka.cluster.PeerProbe;
+import io.lodestar.kafka.log.LogResources;
+import io.lodestar.kafka.log.TopicDirectory;
+import io.lodestar.kafka.protocol.GatewayListener;
+import io.lodestar.kafka.protocol.GatewayTls;
+import io.lodestar.kafka.protocol.RequestRouter;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import javax.net.SocketFactory;
+import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles a gateway. It stores nothing, so ending its process is the way to stop it. */
+public final class KafkaGateway {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaGateway.class);
+  private static final int ACCEPT_BACKLOG = 1024;
+
+  private KafkaGateway() {}
+
+  /** Serves consumers until the process ends. */
+  public static void runGateway(GatewayConfig config) throws IOException {
+    Path credentialsDirectory = config.client().credentialsDirectory();
+    Credentials credentials =
+        credentialsDirectory == null ? null : Credentials.load(credentialsDirectory);
+    checkConfig(config, credentials);
+    GatewayTls tls =
+        credentials == null ? null : GatewayTls.load(credentials, config.revokedCallers());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    var resources = new LogResources(heapBytes, parseCompression(config.compression()));
+    var membership = new GatewayMembership(config.advertisedAddress(), config.peers());
+    try (Lodestar client = Lodestar.connectToCluster(config.client());
+        var serverSocket = new ServerSocket()) {
+      var topics = new TopicDirectory(client, resources);
+      var router =
+          new RequestRouter(
+              topics, membership, tls == null ? null : tls.authenticator(), heapBytes / 32);
+      probePeers(config, credentials, membership);
+      bindSocket(serverSocket, config.listenAddress());
+      LOG.info(
+          "Listening on {} as broker {} at {}",
+          config.listenAddress(),
+          membership.getSelf().id(),
+          config.advertisedAddress());
+      new GatewayListener(serverSocket, router, tls, heapBytes / 4).acceptConnections();
+    }
+  }
+
+  private static void checkConfig(GatewayConfig config, @Nullable Credentials credentials)
+      throws IOException {
+    Address advertised = config.advertisedAddress();
+    checkArgument(
+        credentials != null
+            || config.isInsecure()
+            || InetAddress.getByName(config.listenAddress().host()).isLoopbackAddress(),
+        "listening on %s without --credentials lets everyone read every table; add --insecure to"
+            + " accept that",
+        config.listenAddress());
+    checkArgument(
+        credentials == null || credentials.hasCertificate(),
+        "the gateway needs a certificate for its host; issue one with 'lodestar certs issue NAME"
+            + " --hosts %s'",
+        advertised.host());
+    checkArgument(
+        advertised.port() != 0 && !InetAddress.getByName(advertised.host()).isAnyLocalAddress(),
+        "consumers cannot connect to %s; set --advertise to this gateway's host and port",
+        advertised);
+    checkArgument(
+        config.peers().isEmpty() || config.peers().contains(advertised),
+        "--peers %s lacks this gateway's advertised address %s",
+        config.peers(),
+        advertised);
+  }
+
+  private static Compression parseCompression(String name) {
+    return switch (name) {
+      case "none" -> Compression.NONE;
+      case "gzip" -> Compression.gzip().level(1).build();
+      case "lz4" -> Compression.lz4().build();
+      case "zstd" -> Compression.zstd().level(1).build();
+      default ->
+          throw new IllegalArgumentException(
+              "unknown compression '" + name + "'; expected none, gzip, lz4 or zstd");
+    };
+  }
+
+  /** Waits for the first results, so that the first consumers already learn all gateways. */
+  private static void probePeers(
+      GatewayConfig config, @Nullable Credentials credentials, GatewayMembership membership) {
+    SocketFactory sockets =
+        credentials == null
+            ? SocketFactory.getDefault()
+            : TlsContexts.createClientContext(credentials).context().getSocketFactory();
+    config.peers().stream()
+        .distinct()
+        .filter(peer -> !peer.equals(config.advertisedAddress()))
+        .map(peer -> PeerProbe.startProbing(peer, sockets, membership))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static void bindSocket(ServerSocket socket, Address address) throws IOException {
+    try {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(address.host(), address.port()), ACCEPT_BACKLOG);
+    } catch (BindException e) {
+      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+  }
+}

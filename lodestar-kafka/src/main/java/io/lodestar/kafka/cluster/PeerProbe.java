@@ -1,0 +1,80 @@
+package io.lodestar.kafka.cluster;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.core.runtime.Address;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import javax.net.SocketFactory;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds out whether another gateway is live, by asking for its API versions again and again. */
+public final class PeerProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerProbe.class);
+  private static final Duration INTERVAL = Duration.ofMillis(250);
+  private static final int TIMEOUT_MILLIS = 2000;
+  private static final byte[] REQUEST = encodeRequest();
+
+  private final Address peer;
+  private final SocketFactory sockets;
+  private final GatewayMembership membership;
+  private final CompletableFuture<Void> firstResult = new CompletableFuture<>();
+
+  private PeerProbe(Address peer, SocketFactory sockets, GatewayMembership membership) {
+    this.peer = peer;
+    this.sockets = sockets;
+    this.membership = membership;
+  }
+
+  /** Probes until the process ends. The future completes once the peer's state is known. */
+  public static CompletableFuture<Void> startProbing(
+      Address peer, SocketFactory sockets, GatewayMembership membership) {
+    var probe = new PeerProbe(peer, sockets, membership);
+    Thread.ofVirtual().start(probe::probeForever);
+    return probe.firstResult;
+  }
+
+  private void probeForever() {
+    while (true) {
+      try (Socket socket = sockets.createSocket()) {
+        socket.setSoTimeout(TIMEOUT_MILLIS);
+        socket.connect(new InetSocketAddress(peer.host(), peer.port()), TIMEOUT_MILLIS);
+        var input = new DataInputStream(socket.getInputStream());
+        while (true) {
+          socket.getOutputStream().write(REQUEST);
+          input.skipNBytes(input.readInt());
+          reportAndPause(/* isLive= */ true);
+        }
+      } catch (IOException e) {
+        LOG.debug("Cannot reach gateway {}", peer, e);
+      }
+      reportAndPause(/* isLive= */ false);
+    }
+  }
+
+  private void reportAndPause(boolean isLive) {
+    membership.setLiveness(peer, isLive);
+    firstResult.complete(null);
+    Uninterruptibles.sleepUninterruptibly(INTERVAL);
+  }
+
+  private static byte[] encodeRequest() {
+    short version = 0;
+    ByteBuffer request =
+        new ApiVersionsRequest.Builder()
+            .build(version)
+            .serializeWithHeader(new RequestHeader(ApiKeys.API_VERSIONS, version, "gateway", 0));
+    return ByteBuffer.allocate(Integer.BYTES + request.remaining())
+        .putInt(request.remaining())
+        .put(request)
+        .array();
+  }
+}

@@ -1,0 +1,2 @@
+/** The gateways that share the partitions. */
+package io.lodestar.kafka.cluster;

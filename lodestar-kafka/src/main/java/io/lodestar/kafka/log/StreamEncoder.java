@@ -1,0 +1,93 @@
+package io.lodestar.kafka.log;
+
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.core.stream.ChangeCursor;
+import io.lodestar.kafka.table.TableSource;
+import io.lodestar.kafka.table.TopicName;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+
+/** Turns the changes of one stream into record batches. It is unusable after a failure. */
+final class StreamEncoder {
+  private static final int MAX_BATCH_BYTES = 128 << 10;
+  private static final int MAX_READ_BYTES = 2 << 20;
+  private static final int MAX_SPARE_BYTES = 4 << 20;
+
+  private final ChangeStream stream;
+  private final Compression compression;
+  private final RecordJson json;
+  private final Int2ObjectMap<BatchBuilder> openBuilders = new Int2ObjectOpenHashMap<>();
+  private final ArrayDeque<BatchBuilder> spareBuilders = new ArrayDeque<>();
+  private int spareBytes;
+  private int readBytes;
+
+  StreamEncoder(ChangeStream stream, TopicName topic, Compression compression) {
+    this.stream = stream;
+    this.compression = compression;
+    json = new RecordJson(topic);
+  }
+
+  /**
+   * Waits up to {@code timeout} for changes, and returns about 2 MiB of those that have arrived.
+   */
+  List<EncodedBatch> readBatches(Duration timeout) {
+    List<EncodedBatch> batches = new ArrayList<>();
+    readBytes = 0;
+    boolean hasChanges = appendChanges(stream.poll(timeout), batches);
+    while (hasChanges && !hasBacklog()) {
+      hasChanges = appendChanges(stream.poll(Duration.ZERO), batches);
+    }
+    openBuilders.values().forEach(builder -> batches.add(finishBatch(builder)));
+    openBuilders.clear();
+    return batches;
+  }
+
+  /** Returns whether the last read stopped at its size limit. */
+  boolean hasBacklog() {
+    return readBytes >= MAX_READ_BYTES;
+  }
+
+  private boolean appendChanges(ChangeCursor cursor, List<EncodedBatch> batches) {
+    int initialBytes = readBytes;
+    while (cursor.next()) {
+      long timestampMillis = cursor.getTimestampMicros() / 1000;
+      BatchBuilder builder = openBuilders.get(cursor.getBucket());
+      if (builder == null) {
+        builder = takeBuilder();
+        builder.startBatch(cursor.getBucket(), cursor.getOffset(), timestampMillis);
+        openBuilders.put(cursor.getBucket(), builder);
+      }
+      json.writeChange(cursor);
+      builder.appendRecord(timestampMillis, json);
+      readBytes += json.getKeyLength() + json.getValueLength();
+      if (builder.getByteCount() >= MAX_BATCH_BYTES) {
+        openBuilders.remove(cursor.getBucket());
+        batches.add(finishBatch(builder));
+      }
+    }
+    return readBytes > initialBytes;
+  }
+
+  private BatchBuilder takeBuilder() {
+    BatchBuilder builder = spareBuilders.poll();
+    if (builder == null) {
+      return new BatchBuilder();
+    }
+    spareBytes -= builder.getCapacity();
+    return builder;
+  }
+
+  private EncodedBatch finishBatch(BatchBuilder builder) {
+    if (spareBytes + builder.getCapacity() <= MAX_SPARE_BYTES) {
+      spareBytes += builder.getCapacity();
+      spareBuilders.push(builder);
+    }
+    return builder.finishBatch(
+        compression, TableSource.getStreamEpoch(stream, builder.getPartition()));
+  }
+}

@@ -1,0 +1,2 @@
+/** Connections, and the handlers of Kafka's requests. */
+package io.lodestar.kafka.protocol;

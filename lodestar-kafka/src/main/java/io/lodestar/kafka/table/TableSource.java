@@ -1,0 +1,158 @@
+package io.lodestar.kafka.table;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Table;
+import io.lodestar.client.internal.ClientInternals;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.BucketStatus;
+import io.lodestar.client.internal.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.ReadAhead;
+import io.lodestar.client.internal.stream.SessionStream;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.history.EpochHistory;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.metadata.TableInfo;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * One table, addressed by Kafka's offsets. No other class converts between them and positions.
+ * Thread-safe. Its methods fail with {@link LodestarException}.
+ */
+public final class TableSource {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
+  private static final ReadAhead RANGE_READ_AHEAD = new ReadAhead(2 << 20, 1);
+  private static final ReadAhead LIVE_READ_AHEAD = new ReadAhead(8 << 20, 1);
+
+  private final TableContext context;
+  private final OffsetFinder finder;
+  private final Map<Integer, Integer> knownEpochs = new ConcurrentHashMap<>();
+
+  public TableSource(Table table) {
+    context = ClientInternals.getContext(table);
+    finder = new OffsetFinder(context);
+  }
+
+  public TableInfo getInfo() {
+    return context.getInfo();
+  }
+
+  /** Returns whether the table was dropped, or must be opened again for another reason. */
+  public boolean isObsolete() {
+    return context.getFailure() != null;
+  }
+
+  /** Returns the newest epoch that a leader has reported, or {@link EpochOffset#UNKNOWN_EPOCH}. */
+  public int getKnownEpoch(int bucket) {
+    return knownEpochs.getOrDefault(bucket, EpochOffset.UNKNOWN_EPOCH);
+  }
+
+  /** Returns the ends of those {@code buckets} whose leader answers within two seconds. */
+  public CompletableFuture<Map<Integer, EpochOffset>> findEndsAsync(Collection<Integer> buckets) {
+    return finder
+        .findStatuses(List.copyOf(buckets), LEADER_TIMEOUT)
+        .thenApply(
+            statuses -> {
+              Map<Integer, EpochOffset> ends = new HashMap<>();
+              for (BucketStatus status : statuses.values()) {
+                knownEpochs.merge(status.bucket(), status.epoch(), Math::max);
+                ends.put(status.bucket(), new EpochOffset(status.endOffset(), status.epoch()));
+              }
+              return ends;
+            });
+  }
+
+  public Map<Integer, EpochOffset> findEnds(Collection<Integer> buckets) {
+    return await(() -> findEndsAsync(buckets));
+  }
+
+  /** Returns the first offsets that have not expired. */
+  public Map<Integer, Long> findEarliestOffsets(Collection<Integer> buckets) {
+    var request = new HistoryRpcs.EarliestRequest(getReference(), List.copyOf(buckets));
+    Map<Integer, Long> offsets =
+        await(() -> context.getClient().call(HistoryRpcs.GET_EARLIEST_OFFSETS, request)).offsets();
+    return Maps.toMap(buckets, bucket -> offsets.getOrDefault(bucket, 0L));
+  }
+
+  /** Returns the offsets of the first changes at or after a time; none if that is in the future. */
+  public Map<Integer, Long> findOffsetsAt(Collection<Integer> buckets, long timestampMicros) {
+    try {
+      return await(() -> finder.findOffsetsAt(List.copyOf(buckets), timestampMicros)).getOffsets();
+    } catch (LodestarException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        return Map.of();
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the offset below which {@code currentEpoch} has the changes of {@code oldEpoch}. */
+  public long findCommonEndOffset(int bucket, int oldEpoch, int currentEpoch) {
+    EpochHistory epochs =
+        await(() -> context.getClient().call(HistoryRpcs.GET_OFFSETS, getReference())).epochs();
+    if (epochs.getLastEpoch(bucket) < currentEpoch
+        && currentEpoch > EpochHistory.getFirstEpoch(getInfo())) {
+      throw new LodestarException(
+          ErrorCode.UNAVAILABLE,
+          "history lacks epoch %d of bucket %d".formatted(currentEpoch, bucket));
+    }
+    return epochs.getCommonEndOffset(bucket, oldEpoch);
+  }
+
+  /** Opens a stream that never ends. */
+  public ChangeStream followFrom(Map<Integer, EpochOffset> starts) {
+    return openStream(starts, StreamEnd.NEVER, LIVE_READ_AHEAD);
+  }
+
+  /** Opens a stream up to the exclusive {@code ends}. */
+  public ChangeStream openRange(Map<Integer, EpochOffset> starts, Map<Integer, EpochOffset> ends) {
+    return openStream(starts, new StreamEnd.AtOffsets(toPosition(ends)), RANGE_READ_AHEAD);
+  }
+
+  /** Returns the epoch of the changes of {@code bucket} that {@code stream} has returned. */
+  public static int getStreamEpoch(ChangeStream stream, int bucket) {
+    return requireNonNull(stream.getEpoch(bucket));
+  }
+
+  private ChangeStream openStream(
+      Map<Integer, EpochOffset> starts, StreamEnd end, ReadAhead readAhead) {
+    StreamOptions options =
+        StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(toPosition(starts))).withEnd(end);
+    // Old changes do not reveal an added column.
+    return SessionStream.awaitOpening(
+        context.getClient(),
+        () ->
+            context
+                .joinNextRefresh()
+                .thenCompose(_ -> SessionStream.open(context, options, readAhead)));
+  }
+
+  private TablePosition toPosition(Map<Integer, EpochOffset> offsets) {
+    return TablePosition.of(
+        getInfo().uuid(),
+        Maps.transformValues(offsets, EpochOffset::offset),
+        Maps.transformValues(offsets, EpochOffset::epoch));
+  }
+
+  private HistoryRpcs.TableReference getReference() {
+    return HistoryRpcs.TableReference.of(getInfo());
+  }
+
+  private <T> T await(Supplier<CompletableFuture<T>> call) {
+    return context.getClient().await(call);
+  }
+}
