@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxRowsPerRequest the limit on the writes or lookups in one frame
  * @param writeCoalescingInterval the shortest time between two frames of writes to one shard while
  *     earlier writes await their results; an idle connection never waits
+ * @param waitsForBuffer whether a thread waits when its request has no space in the buffer; if not,
+ *     the request fails at once
  */
 public record ClientConfig(
     List<Address> servers,
@@ -29,7 +31,8 @@ public record ClientConfig(
     Duration requestTimeout,
     int bufferBytes,
     int maxRowsPerRequest,
-    Duration writeCoalescingInterval) {
+    Duration writeCoalescingInterval,
+    boolean waitsForBuffer) {
   private static final int MIN_BUFFER_BYTES = 2 * Limits.MAX_OPERATION_BYTES;
 
   public ClientConfig {
@@ -64,7 +67,7 @@ public record ClientConfig(
 
   public static ClientConfig of(List<Address> servers) {
     return new ClientConfig(
-        servers, null, Duration.ofSeconds(30), 64 << 20, 4096, Duration.ofNanos(250_000));
+        servers, null, Duration.ofSeconds(30), 64 << 20, 4096, Duration.ofNanos(250_000), true);
   }
 
   public ClientConfig withCredentialsDirectory(@Nullable Path directory) {
@@ -74,7 +77,8 @@ public record ClientConfig(
         requestTimeout,
         bufferBytes,
         maxRowsPerRequest,
-        writeCoalescingInterval);
+        writeCoalescingInterval,
+        waitsForBuffer);
   }
 
   public ClientConfig withRequestTimeout(Duration timeout) {
@@ -84,7 +88,8 @@ public record ClientConfig(
         timeout,
         bufferBytes,
         maxRowsPerRequest,
-        writeCoalescingInterval);
+        writeCoalescingInterval,
+        waitsForBuffer);
   }
 
   public ClientConfig withBufferBytes(int byteCount) {
@@ -94,7 +99,8 @@ public record ClientConfig(
         requestTimeout,
         byteCount,
         maxRowsPerRequest,
-        writeCoalescingInterval);
+        writeCoalescingInterval,
+        waitsForBuffer);
   }
 
   public ClientConfig withMaxRowsPerRequest(int rowCount) {
@@ -104,12 +110,30 @@ public record ClientConfig(
         requestTimeout,
         bufferBytes,
         rowCount,
-        writeCoalescingInterval);
+        writeCoalescingInterval,
+        waitsForBuffer);
   }
 
   public ClientConfig withWriteCoalescingInterval(Duration interval) {
     return new ClientConfig(
-        servers, credentialsDirectory, requestTimeout, bufferBytes, maxRowsPerRequest, interval);
+        servers,
+        credentialsDirectory,
+        requestTimeout,
+        bufferBytes,
+        maxRowsPerRequest,
+        interval,
+        waitsForBuffer);
+  }
+
+  public ClientConfig withWaitsForBuffer(boolean waits) {
+    return new ClientConfig(
+        servers,
+        credentialsDirectory,
+        requestTimeout,
+        bufferBytes,
+        maxRowsPerRequest,
+        writeCoalescingInterval,
+        waits);
   }
 
   /** Loads the credentials, for an environment that several clients share. */

@@ -69,7 +69,9 @@ public final class Lodestar implements AutoCloseable {
   }
 
   public CompletableFuture<Table> openTableAsync(String name) {
-    return context.openTable(name).thenApply(table -> new Table(table, dispatcher));
+    return context
+        .openTable(name)
+        .thenApply(table -> new Table(table, dispatcher, context.getConfig().requestTimeout()));
   }
 
   /** Creates and opens a table. Fails with {@link ErrorCode#ALREADY_EXISTS}. */

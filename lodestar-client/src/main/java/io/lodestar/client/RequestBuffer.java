@@ -31,6 +31,7 @@ public final class RequestBuffer {
 
   private final TableContext table;
   private final Dispatcher dispatcher;
+  private final long timeoutNanos;
   private final ByteWriter scratch = new ByteWriter();
   private List<Request> requests = new ArrayList<>();
   private int byteCount;
@@ -39,7 +40,8 @@ public final class RequestBuffer {
   /** The length of the valid operations in {@link #batch}. */
   private int batchLength;
 
-  RequestBuffer(TableContext table, Dispatcher dispatcher) {
+  RequestBuffer(TableContext table, Dispatcher dispatcher, long timeoutNanos) {
+    this.timeoutNanos = timeoutNanos;
     this.table = table;
     this.dispatcher = dispatcher;
   }
@@ -118,8 +120,9 @@ public final class RequestBuffer {
   }
 
   /**
-   * Sends what was added. While the client's buffer is full, it waits up to the request timeout; on
-   * an event loop it does not wait. Without space, the requests fail as unavailable.
+   * Sends what was added. While a bucket has no space in the client's buffer, it waits up to the
+   * request timeout; on an event loop it does not wait. Without space, the requests fail as
+   * unavailable.
    */
   public void submit() {
     if (!requests.isEmpty()) {
@@ -128,7 +131,7 @@ public final class RequestBuffer {
       byteCount = 0;
       batch = null;
       batchLength = 0;
-      dispatcher.submit(submitted);
+      dispatcher.submit(submitted, timeoutNanos);
     }
   }
 

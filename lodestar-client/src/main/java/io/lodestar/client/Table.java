@@ -1,5 +1,7 @@
 package io.lodestar.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.history.TableScan;
 import io.lodestar.client.internal.dispatch.Dispatcher;
@@ -19,6 +21,7 @@ import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.UnknownColumnException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,19 +36,35 @@ import org.jspecify.annotations.Nullable;
  * An open table. It is thread-safe. The writes that one client submits to one bucket apply in the
  * order submitted, each at most once however often the client retries it.
  *
- * <p>A failure is a {@link LodestarException}. An asynchronous method blocks only while the
- * client's buffer is full, or to fetch the schema when a request names a column that it does not
- * know.
+ * <p>A failure is a {@link LodestarException}. An asynchronous method blocks only while its bucket
+ * has no space in the client's buffer, or to fetch the schema when a request names a column that it
+ * does not know.
  */
 public final class Table {
   /** {@code ClientInternals} reads this field by name. */
   private final TableContext context;
 
   private final Dispatcher dispatcher;
+  private final long timeoutNanos;
 
-  Table(TableContext context, Dispatcher dispatcher) {
+  Table(TableContext context, Dispatcher dispatcher, Duration timeout) {
     this.context = context;
     this.dispatcher = dispatcher;
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /**
+   * Returns a handle whose writes and lookups have {@code timeout}, which is at most the client's
+   * request timeout. It costs nothing, and its writes keep their order with those of this handle.
+   */
+  public Table withRequestTimeout(Duration timeout) {
+    Duration maxTimeout = context.getClient().getConfig().requestTimeout();
+    checkArgument(
+        timeout.compareTo(Duration.ofMillis(1)) >= 0 && timeout.compareTo(maxTimeout) <= 0,
+        "timeout=%s is outside 1 ms..%s, the client's requestTimeout",
+        timeout,
+        maxTimeout);
+    return new Table(context, dispatcher, timeout);
   }
 
   /** Returns the newest definition that this client has seen. */
@@ -221,7 +240,7 @@ public final class Table {
 
   /** Returns a buffer for one thread that submits encoded requests with callbacks. */
   public RequestBuffer newRequestBuffer() {
-    return new RequestBuffer(context, dispatcher);
+    return new RequestBuffer(context, dispatcher, timeoutNanos);
   }
 
   /** Returns the committed offsets of this table's named stream readers. */
@@ -268,7 +287,7 @@ public final class Table {
   private <T> CompletableFuture<T> submit(
       CompletableFuture<T> future, Function<Schema, Request> encoder) {
     try {
-      dispatcher.submit(List.of(applyWithSchema(encoder)));
+      dispatcher.submit(List.of(applyWithSchema(encoder)), timeoutNanos);
     } catch (IllegalArgumentException e) {
       if (e instanceof UnknownColumnException
           && !context.getClient().getEnvironment().isBlockingAllowed()) {

@@ -58,6 +58,8 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
   static final Schema SCHEMA = Schema.parse("id BIGINT, stock BIGINT", "id");
   static final long LATENCY_NANOS = 100_000;
 
+  private static final long EXPIRED = -1;
+
   enum NodeState {
     UP,
     KILLED,
@@ -222,7 +224,9 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
         new ByteReader(batch.frame(), batch.operationsOffset(), batch.operationsLength());
     for (long sequence = batch.firstSequence(); sequence < batch.getEndSequence(); sequence++) {
       byte[] operation = operations.readSizedBytes();
-      if (sequence == nextSequence) {
+      if (sequence == nextSequence && batch.isExpired(getNanoTime())) {
+        session.offsets.put(nextSequence++, EXPIRED);
+      } else if (sequence == nextSequence) {
         session.offsets.put(nextSequence++, (long) appliedIds.size());
         appliedIds.add(Bytes.getLong(operation, 2));
       }
@@ -234,14 +238,11 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
       return;
     }
     for (long sequence = batch.firstSequence(); sequence < batch.getEndSequence(); sequence++) {
-      if (session.offsets.containsKey(sequence)) {
+      Long offset = session.offsets.get(sequence);
+      if (offset != null) {
+        WriteStatus status = offset == EXPIRED ? WriteStatus.EXPIRED : WriteStatus.APPLIED;
         Responses.writeWriteResult(
-            response,
-            batch.tag(),
-            sequence,
-            WriteStatus.APPLIED,
-            session.offsets.get(sequence),
-            "");
+            response, batch.tag(), sequence, status, Math.max(0, offset), "");
       }
     }
   }
@@ -252,6 +253,7 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
     long tag = input.readVarLong();
     assertThat(input.readVarLong()).isEqualTo(table.getGroupId(0));
     int columnCount = Schema.extractColumnCount(input.readVarInt());
+    assertThat(input.readVarInt()).as("timeoutMillis").isNotNegative();
     long id = Bytes.getLong(input.readSizedBytes(), 0);
     Refusal refusal = checkLeadership(nodeId);
     if (refusal != null) {
@@ -344,7 +346,8 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
       int writeCount = 0;
       for (var input = new ByteReader(frame, 1, frame.length - 1); input.hasRemaining(); ) {
         if (frame[0] == FrameType.WRITE) {
-          WriteRequestBatch batch = WriteRequestBatch.read(input, Caller.UNRESTRICTED);
+          WriteRequestBatch batch =
+              WriteRequestBatch.read(input, Caller.UNRESTRICTED, getNanoTime());
           writeCount += batch.count();
           serveBatch(nodeId, batch, response);
         } else {

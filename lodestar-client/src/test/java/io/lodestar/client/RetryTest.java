@@ -215,7 +215,7 @@ class RetryTest {
     assertThat(awaitFailure(results.get(59_999)))
         .hasMessage("the client's buffer of 8388608 bytes is full");
     cluster.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.appliedIds).hasSizeBetween(40_000, 59_999);
+    assertThat(cluster.appliedIds).hasSizeBetween(30_000, 59_999);
     assertThat(await(write(60_000)).isApplied()).isTrue();
   }
 

@@ -276,7 +276,7 @@ final class LodestarTable implements StoreTable {
         case APPLIED -> listener.onApplied(bucket, offset);
         case CONDITION_FAILED -> listener.onConditionFailed();
         case NOT_FOUND -> listener.onNotFound();
-        case REJECTED -> listener.onRejected("rejected by the server");
+        case REJECTED, EXPIRED -> listener.onRejected("rejected by the server");
       }
     }
 

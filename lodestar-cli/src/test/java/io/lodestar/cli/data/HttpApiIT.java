@@ -91,6 +91,17 @@ class HttpApiIT {
   }
 
   @Test
+  void takesATimeoutWithinItsLimits() {
+    createTable("timed");
+    assertThat(getJson(post(1, "timed/write?timeout=25s", INCREMENT)).get("status").asText())
+        .isEqualTo("applied");
+    assertError(post(1, "timed/write?timeout=31s", INCREMENT), 400, "outside 10ms..30s");
+    assertError(post(1, "timed/write?timeout=soon", INCREMENT), 400, "soon");
+    assertThat(getJson(post(2, "timed/lookup?timeout=25s", "{`id`:1}")).at("/row/n").asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
   void pagesThroughBucketKeyInEveryInterface() {
     Table table = createLinesTable("paged");
     IntStream.range(0, 25).forEach(line -> table.upsertRow(createLine(7, line)));

@@ -62,6 +62,7 @@ final class SessionOpener implements ConnectionListener, Responses.Handler {
       for (int sessionId = resultCount + 1; sessionId <= endId; sessionId++) {
         WriteRequestWriter.writeBatchHeader(
             frame,
+            /* timeoutMillis= */ Integer.MAX_VALUE,
             /* tag= */ sessionId,
             table.getGroupId(0),
             table.schema().getId(),

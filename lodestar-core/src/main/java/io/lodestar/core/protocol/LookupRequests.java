@@ -9,10 +9,11 @@ import io.lodestar.core.bytes.ByteWriter;
  * byte KEY,    header, varint length, key
  * byte PREFIX, header, varint length, bucket key, varint length, afterKey, varint maxRowCount
  *
- * header       varlong tag, varlong groupId, varint schemaId
+ * header       varlong tag, varlong groupId, varint schemaId, varint timeoutMillis
  * </pre>
  *
- * Each gets one response that echoes {@code tag}, in any order.
+ * Each gets one response that echoes {@code tag}, in any order. One whose disk read has not begun
+ * within {@code timeoutMillis} of its arrival gets {@link Refusal#EXPIRED}.
  */
 public final class LookupRequests {
   public static final int KEY = 1;
@@ -24,9 +25,9 @@ public final class LookupRequests {
   private LookupRequests() {}
 
   public static void writeKeyLookup(
-      ByteWriter frame, long tag, long groupId, int schemaId, byte[] key, int offset, int length) {
-    writeHeader(frame, KEY, tag, groupId, schemaId);
-    frame.writeSizedBytes(key, offset, length);
+      ByteWriter frame, long tag, long groupId, int schemaId, int timeoutMillis, byte[] key) {
+    writeHeader(frame, KEY, tag, groupId, schemaId, timeoutMillis);
+    frame.writeSizedBytes(key);
   }
 
   /**
@@ -38,20 +39,22 @@ public final class LookupRequests {
       long tag,
       long groupId,
       int schemaId,
+      int timeoutMillis,
       byte[] bucketKey,
       byte[] afterKey,
       int maxRowCount) {
-    writeHeader(frame, PREFIX, tag, groupId, schemaId);
+    writeHeader(frame, PREFIX, tag, groupId, schemaId, timeoutMillis);
     frame.writeSizedBytes(bucketKey);
     frame.writeSizedBytes(afterKey);
     frame.writeVarInt(maxRowCount);
   }
 
   private static void writeHeader(
-      ByteWriter frame, int kind, long tag, long groupId, int schemaId) {
+      ByteWriter frame, int kind, long tag, long groupId, int schemaId, int timeoutMillis) {
     frame.writeByte(kind);
     frame.writeVarLong(tag);
     frame.writeVarLong(groupId);
     frame.writeVarInt(schemaId);
+    frame.writeVarInt(timeoutMillis);
   }
 }

@@ -61,7 +61,10 @@ public enum Refusal {
    * An unknown idempotency key may have expired while its request batch was in transit. The detail
    * is the node's monotonic time in milliseconds. Retry at once.
    */
-  POSSIBLY_DELAYED(12);
+  POSSIBLY_DELAYED(12),
+
+  /** The deadline of a lookup, or of a write with an idempotency key, has passed. Do not retry. */
+  EXPIRED(13);
 
   /** The bucket has verified that the idempotency key of a refused request batch is new. */
   public static final long NEW_KEY_DETAIL = 1;

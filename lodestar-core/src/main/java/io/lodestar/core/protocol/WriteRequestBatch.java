@@ -3,6 +3,7 @@ package io.lodestar.core.protocol;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.security.Caller;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A decoded request batch of {@link WriteRequestWriter}. Its length-prefixed operations, which are
@@ -24,14 +25,16 @@ public record WriteRequestBatch(
     int count,
     byte[] frame,
     int operationsOffset,
-    int operationsLength) {
+    int operationsLength,
+    long deadlineNanos) {
   /** The {@code ageMillis} of a write that may get a stored result, but must not be evaluated. */
   public static final long REPETITION_ONLY_AGE = Long.MAX_VALUE;
 
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 2;
 
   /** Decodes the next request batch, or throws {@link MalformedDataException}. */
-  public static WriteRequestBatch read(ByteReader input, Caller caller) {
+  public static WriteRequestBatch read(ByteReader input, Caller caller, long arrivalNanos) {
+    long deadlineNanos = arrivalNanos + TimeUnit.MILLISECONDS.toNanos(input.readVarInt());
     long tag = input.readVarLong();
     long groupId = input.readVarLong();
     int schemaId = input.readVarInt();
@@ -84,7 +87,8 @@ public record WriteRequestBatch(
         count,
         input.getArray(),
         start,
-        input.getPosition() - start);
+        input.getPosition() - start,
+        deadlineNanos);
   }
 
   /** Returns this request batch for a key that an earlier release has stored. */
@@ -104,7 +108,12 @@ public record WriteRequestBatch(
         count,
         frame,
         operationsOffset,
-        operationsLength);
+        operationsLength,
+        deadlineNanos);
+  }
+
+  public boolean isExpired(long nowNanos) {
+    return nowNanos - deadlineNanos >= 0;
   }
 
   public long getEndSequence() {

@@ -7,10 +7,16 @@ import io.lodestar.core.bytes.ByteWriter;
  * batches</em>. A request batch is consecutive writes of one session to one bucket.
  *
  * <pre>
+ * varint timeoutMillis,
  * varlong tag, varlong groupId, varint schemaId, long sessionId, long sessionStamp,
  * varlong fingerprint, [long scopedKeyId, varlong ageMillis, long sentMillis] if that is not 0,
  * varlong confirmedSequence, varlong firstSequence, varint count, count × (varint length, operation)
  * </pre>
+ *
+ * <p><b>Deadlines.</b> A write that is not evaluated within {@code timeoutMillis} of its arrival
+ * gets the result {@link WriteStatus#EXPIRED}. That is logged like any other, so it is definite and
+ * leaves no gap. A write with an idempotency key gets {@link Refusal#EXPIRED} instead, which leaves
+ * the key unused.
  *
  * <p><b>Sessions.</b> A session belongs to one client and one bucket. The client draws a random
  * {@code sessionId}, takes its wall clock in microseconds as {@code sessionStamp}, and numbers its
@@ -49,6 +55,7 @@ public final class WriteRequestWriter {
    */
   public static void writeBatchHeader(
       ByteWriter frame,
+      int timeoutMillis,
       long tag,
       long groupId,
       int schemaId,
@@ -61,6 +68,7 @@ public final class WriteRequestWriter {
       long confirmedSequence,
       long firstSequence,
       int count) {
+    frame.writeVarInt(timeoutMillis);
     frame.writeVarLong(tag);
     frame.writeVarLong(groupId);
     frame.writeVarInt(schemaId);

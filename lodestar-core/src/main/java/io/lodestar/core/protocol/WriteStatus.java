@@ -12,7 +12,10 @@ public enum WriteStatus {
   NOT_FOUND(2),
 
   /** The write is invalid, and had no effect. */
-  REJECTED(3);
+  REJECTED(3),
+
+  /** The write's deadline passed before its evaluation, and it had no effect. */
+  EXPIRED(4);
 
   private static final WriteStatus[] BY_CODE = values();
 

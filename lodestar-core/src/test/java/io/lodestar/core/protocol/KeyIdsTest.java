@@ -28,7 +28,7 @@ class KeyIdsTest {
   private static long decodeId(KeyIds key, Caller sender) {
     var frame = new ByteWriter();
     WriteRequestWriter.writeBatchHeader(
-        frame, 0, 0, 0, key.unscopedId(), 1, 2, key.scopedId(), 0, 0, 0, 0, 0);
-    return WriteRequestBatch.read(new ByteReader(frame.toByteArray()), sender).sessionId();
+        frame, 0, 0, 0, 0, key.unscopedId(), 1, 2, key.scopedId(), 0, 0, 0, 0, 0);
+    return WriteRequestBatch.read(new ByteReader(frame.toByteArray()), sender, 0).sessionId();
   }
 }

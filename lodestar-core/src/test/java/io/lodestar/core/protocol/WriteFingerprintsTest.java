@@ -58,6 +58,21 @@ class WriteFingerprintsTest {
     frame.writeSizedBytes(write);
     long fingerprint = WriteFingerprints.computeFingerprint(SCHEMA, write);
     return new WriteRequestBatch(
-        0, 0, 0, 1, 1, fingerprint, 0, 0, 0, 0, 0, 1, frame.getArray(), 0, frame.getLength());
+        0,
+        0,
+        0,
+        1,
+        1,
+        fingerprint,
+        0,
+        0,
+        0,
+        0,
+        0,
+        1,
+        frame.getArray(),
+        0,
+        frame.getLength(),
+        Long.MAX_VALUE);
   }
 }

@@ -1,12 +1,17 @@
 package io.lodestar.server.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import io.lodestar.client.Table;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
+import io.lodestar.core.units.Units;
 import io.lodestar.server.api.ByteBudget.Reservation;
 import io.lodestar.server.api.TableCache.NamedTable;
 import io.lodestar.server.http.HttpCall;
+import io.lodestar.server.http.HttpException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -22,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class JsonExchanges {
   private static final int MAX_BODY_BYTES = 8 << 20;
   private static final Duration BODY_BUDGET_TIMEOUT = Duration.ofSeconds(5);
+  private static final String TIMEOUT_PARAMETER = "timeout";
+  private static final Duration MIN_TIMEOUT = Duration.ofMillis(10);
+
+  /** The request timeout of the gateway's client. */
+  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(30);
 
   interface TableHandler {
     Object computeResult(Table table, byte[] body, Reservation results);
@@ -55,10 +65,38 @@ final class JsonExchanges {
   void serveTableBody(
       HttpCall call, NamedTable name, TableHandler handler, String... parameterNames)
       throws IOException {
+    long startNanos = System.nanoTime();
+    Optional<Duration> timeout =
+        call.getQueryParameter(TIMEOUT_PARAMETER).map(JsonExchanges::parseTimeout);
     serveBody(
         call,
-        (body, results) -> name.serveRequest(table -> handler.computeResult(table, body, results)),
-        parameterNames);
+        (body, results) ->
+            name.serveRequest(
+                table ->
+                    handler.computeResult(
+                        timeout.map(total -> applyTimeout(table, total, startNanos)).orElse(table),
+                        body,
+                        results)),
+        ObjectArrays.concat(parameterNames, TIMEOUT_PARAMETER));
+  }
+
+  private static Duration parseTimeout(String text) {
+    Duration timeout = Units.parseDuration(text);
+    checkArgument(
+        timeout.compareTo(MIN_TIMEOUT) >= 0 && timeout.compareTo(MAX_TIMEOUT) <= 0,
+        "timeout=%s is outside 10ms..30s",
+        text);
+    return timeout;
+  }
+
+  /** Refuses a request that has waited for half of its timeout, before its body is parsed. */
+  private static Table applyTimeout(Table table, Duration timeout, long startNanos) {
+    Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+    if (remaining.compareTo(timeout.dividedBy(2)) < 0) {
+      throw new HttpException(
+          503, "the node cannot serve the request within timeout=" + timeout.toMillis() + "ms");
+    }
+    return table.withRequestTimeout(remaining);
   }
 
   private Object handleBody(HttpCall call, Function<byte[], Object> handler) throws IOException {

@@ -257,9 +257,14 @@ public final class Bucket implements StateMachine {
 
   /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
   public void submitLookup(
-      Responder responder, long tag, byte[] key, @Nullable PageRange page, int cost) {
+      Responder responder,
+      long tag,
+      byte[] key,
+      @Nullable PageRange page,
+      int cost,
+      long deadlineNanos) {
     lookupCount++;
-    lookups.submit(responder, tag, key, page, cost);
+    lookups.submit(responder, tag, key, page, cost, deadlineNanos);
   }
 
   /**

@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.evaluation.Evaluator;
@@ -33,11 +34,6 @@ import java.util.function.LongConsumer;
  * leader's state is discarded when the term ends.
  */
 final class BucketLeader implements Proposer.RequestBatchListener {
-  /**
-   * Evaluation pauses above this many unapplied bytes, since a small write can change a large row.
-   */
-  private static final long MAX_BACKLOG_BYTES = 4 << 20;
-
   /** Lookups wait for at most this many writes. */
   private static final int MAX_ENTRY_WRITE_COUNT = 128;
 
@@ -58,6 +54,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   private final SessionOverlay sessions;
   private final WriterFence writerFence;
   private final ExpiryScheduler expiry;
+  private final BacklogLimit backlogLimit;
   private final RowLoader loader;
   private final RequestBatchQueue queue;
   private final Evaluator.Target target;
@@ -66,7 +63,6 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   private int loggedColumnCount;
   private int entryWriteCount;
   private long ineffectiveWriteCount;
-  private long unappliedBytes;
   private boolean closed;
 
   BucketLeader(
@@ -80,6 +76,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     this.replica = replica;
     this.state = state;
     workspace = context.workspace();
+    backlogLimit = new BacklogLimit(context.loop()::getNanoTime);
     var overlay = new Overlay();
     entry = new EntryBuilder(state.getPosition(), workspace.changes, workspace.records);
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
@@ -95,7 +92,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
                 TimeUnit.MICROSECONDS.toMillis(context.sessionTimeoutMicros())));
     writerFence = new WriterFence(state.getWriters(), entry);
     loader = new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::resume);
-    queue = new RequestBatchQueue(workspace, rows, loader);
+    queue = new RequestBatchQueue(context.loop(), workspace, rows, loader);
     target = new Evaluator.Target(overlay, loader, entry);
     evaluator = workspace.getEvaluator(table.schema());
     initialColumnCount = table.initialColumnCount();
@@ -178,7 +175,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
         new ArrayList<>(Math.min(queue.size(), MAX_ENTRY_WRITE_COUNT));
     boolean hasMore =
         !queue.isEmpty()
-            && replica.getBacklogBytes() <= MAX_BACKLOG_BYTES
+            && !backlogLimit.isExceeded()
             && context.evaluationMemory().checkSpace(this)
             && evaluateQueue(evaluatedBatches);
     hasMore |= sessions.getKeys().logRenewals(entry, task -> proposer.awaitEntry(_ -> task.run()));
@@ -247,8 +244,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     proposer.abandon();
     abandonQueue();
     context.evaluationMemory().cancelWait(this);
-    context.evaluationMemory().addChangeBytes(-unappliedBytes);
-    unappliedBytes = 0;
+    context.evaluationMemory().addChangeBytes(backlogLimit.updateBacklog(0));
   }
 
   private void abandonQueue() {
@@ -269,15 +265,20 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     }
     entryWriteCount = 0;
     long nowMicros = context.loop().getCurrentTimeMicros();
+    long nowNanos = context.loop().getNanoTime();
+    queue.promoteExpired(nowNanos);
     Outcome outcome = Outcome.EVALUATED;
     while (outcome == Outcome.EVALUATED && !queue.isEmpty()) {
       PendingRequestBatch head = queue.getFirst();
       if (isEntryFull()) {
         outcome = Outcome.ENTRY_FULL;
+      } else if (head.batch.hasIdempotencyKey() && head.isExpired(nowNanos)) {
+        context.writeMetrics().countExpiry();
+        head.responder.refuseBatch(queue.removeFirst().batch, Refusal.EXPIRED, 0, "");
       } else if (head.session == null && !admitBatch(head, nowMicros)) {
         PendingRequestBatch unused = queue.removeFirst();
       } else {
-        outcome = evaluateBatch(head, requireNonNull(head.session));
+        outcome = evaluateBatch(head, requireNonNull(head.session), nowNanos);
         if (outcome == Outcome.EVALUATED) {
           evaluatedBatches.add(queue.removeFirst());
         }
@@ -300,9 +301,9 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   }
 
   private void reportUnappliedBytes() {
-    long byteCount = replica.getBacklogBytes();
-    context.evaluationMemory().addChangeBytes(byteCount - unappliedBytes);
-    unappliedBytes = byteCount;
+    context
+        .evaluationMemory()
+        .addChangeBytes(backlogLimit.updateBacklog(replica.getBacklogBytes()));
   }
 
   private boolean admitBatch(PendingRequestBatch pending, long nowMicros) {
@@ -321,7 +322,8 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   }
 
   /** Evaluates the rest of the request batch, as far as it can. */
-  private Outcome evaluateBatch(PendingRequestBatch pending, SessionOverlay.ActiveSession session) {
+  private Outcome evaluateBatch(
+      PendingRequestBatch pending, SessionOverlay.ActiveSession session, long nowNanos) {
     WriteRequestBatch batch = pending.batch;
     ByteReader input = workspace.operations;
     long readCount = loader.getStartedReadCount();
@@ -330,12 +332,19 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     while (input.hasRemaining()) {
       int length = input.readVarInt();
       int offset = input.skip(length);
-      if (pending.sequence == session.nextSequence) {
+      if (pending.sequence == session.nextSequence && pending.isExpired(nowNanos)) {
+        entry.addResult(WriteStatus.EXPIRED, 0, -1, "");
+        session.nextSequence++;
+        context.writeMetrics().countExpiry();
+      } else if (pending.sequence == session.nextSequence) {
         long startOffset = entry.getEndOffset();
         if (!writerFence.evaluate(evaluator, target, batch.frame(), offset, length)) {
           entry.discardEmptySession();
-          if (loader.getStartedReadCount() > readCount && queue.hasPrefetchedHead()) {
-            queue.restartReads();
+          if (loader.getStartedReadCount() > readCount) {
+            pending.readEndPosition = Math.max(pending.readEndPosition, input.getPosition());
+            if (queue.hasPrefetchedHead()) {
+              queue.restartReads();
+            }
           }
           return Outcome.AWAITS_ROW;
         }

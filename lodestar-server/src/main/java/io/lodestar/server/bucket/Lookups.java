@@ -96,16 +96,18 @@ final class Lookups {
       }
     }
 
-    private void refuse(Refusal refusal, String message) {
+    final void refuse(Refusal refusal, String message) {
       Responses.writeLookupRefusal(finish(), tag, refusal, replica.getLeaderId(), message);
     }
   }
 
   private final class KeyLookup extends Lookup implements BucketIndex.ReadCallback {
     private final byte[] key;
+    private final long deadlineNanos;
 
-    KeyLookup(Responder responder, long tag, long hash, byte[] key, int cost) {
+    KeyLookup(Responder responder, long tag, long hash, byte[] key, int cost, long deadlineNanos) {
       super(responder, tag, hash, cost);
+      this.deadlineNanos = deadlineNanos;
       this.key = key;
     }
 
@@ -133,7 +135,17 @@ final class Lookups {
 
     @Override
     public void onFailure(Throwable cause) {
-      refuseUnreadable(cause);
+      if (!isExpired()) {
+        refuseUnreadable(cause);
+      } else if (readingLookups.remove(this)) {
+        context.lookupMetrics().countExpiry();
+        refuse(Refusal.EXPIRED, "");
+      }
+    }
+
+    @Override
+    public boolean isExpired() {
+      return context.loop().getNanoTime() - deadlineNanos >= 0;
     }
 
     private void respond(@Nullable IndexRow found) {
@@ -263,7 +275,13 @@ final class Lookups {
   }
 
   /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
-  void submit(Responder responder, long tag, byte[] key, @Nullable PageRange page, int cost) {
+  void submit(
+      Responder responder,
+      long tag,
+      byte[] key,
+      @Nullable PageRange page,
+      int cost,
+      long deadlineNanos) {
     Schema schema = table.schema();
     long hash;
     try {
@@ -285,7 +303,7 @@ final class Lookups {
     if (page == null) {
       // A disk read then overlaps the confirmation of leadership.
       index.preload(key, hash);
-      replica.confirmLeadership(new KeyLookup(responder, tag, hash, key, cost));
+      replica.confirmLeadership(new KeyLookup(responder, tag, hash, key, cost, deadlineNanos));
     } else {
       replica.confirmLeadership(new PrefixLookup(responder, tag, hash, key, page, cost));
     }

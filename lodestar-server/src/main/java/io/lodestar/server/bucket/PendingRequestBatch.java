@@ -4,10 +4,17 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.bucket.session.SessionOverlay;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A request batch between its arrival at a leader and its response. */
 final class PendingRequestBatch {
+  /**
+   * In an overload reads start just before the deadline, and without this most would be wasted. It
+   * exceeds the time for which reads run ahead of evaluation.
+   */
+  private static final long READ_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   final Responder responder;
   final long startNanos;
   WriteRequestBatch batch;
@@ -23,12 +30,21 @@ final class PendingRequestBatch {
   /** The end of the writes whose disk reads have been started. */
   int prefetchPosition;
 
+  /** The end of the last write that has cost a disk read. */
+  int readEndPosition;
+
   PendingRequestBatch(Responder responder, WriteRequestBatch batch, long startNanos) {
     this.responder = responder;
     this.batch = batch;
     this.startNanos = startNanos;
     sequence = batch.firstSequence();
     position = batch.operationsOffset();
+  }
+
+  /** Returns whether the next write must not be evaluated. An admitted key needs its result. */
+  boolean isExpired(long nowNanos) {
+    return (session == null || !batch.hasIdempotencyKey())
+        && batch.isExpired(position < readEndPosition ? nowNanos - READ_GRACE_NANOS : nowNanos);
   }
 
   /** Points {@code reader} at the sized writes from {@code startPosition} on. */

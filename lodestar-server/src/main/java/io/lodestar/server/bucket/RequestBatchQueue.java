@@ -1,15 +1,26 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.evaluation.Evaluator;
 import io.lodestar.server.bucket.session.SessionOverlay;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A leader's request batches that are not evaluated yet, in arrival order, and the loading of their
  * rows.
  */
 final class RequestBatchQueue {
+  private static final long EXPIRY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final EventLoop loop;
   private final EvaluationWorkspace workspace;
   private final BucketRows rows;
   private final RowLoader loader;
@@ -18,7 +29,12 @@ final class RequestBatchQueue {
   /** The last request batches of {@link #batches}, whose disk reads have not all been started. */
   private final ArrayDeque<PendingRequestBatch> unreadBatches = new ArrayDeque<>(0);
 
-  RequestBatchQueue(EvaluationWorkspace workspace, BucketRows rows, RowLoader loader) {
+  private long lastExpiryCheckNanos;
+
+  RequestBatchQueue(
+      EventLoop loop, EvaluationWorkspace workspace, BucketRows rows, RowLoader loader) {
+    this.loop = loop;
+    lastExpiryCheckNanos = loop.getNanoTime();
     this.workspace = workspace;
     this.rows = rows;
     this.loader = loader;
@@ -43,6 +59,36 @@ final class RequestBatchQueue {
       unreadBatches.addLast(pending);
       startReads(evaluator, target);
     }
+  }
+
+  /**
+   * Moves expired request batches to the head, so that their clients learn the outcome in time
+   * although batches with later deadlines are ahead. The order of each session stays.
+   */
+  void promoteExpired(long nowNanos) {
+    if (nowNanos - lastExpiryCheckNanos < EXPIRY_CHECK_INTERVAL_NANOS) {
+      return;
+    }
+    lastExpiryCheckNanos = nowNanos;
+    if (batches.stream().noneMatch(pending -> pending.isExpired(nowNanos))) {
+      return;
+    }
+    LongSet waitingSessions = new LongOpenHashSet();
+    List<PendingRequestBatch> waiting = new ArrayList<>();
+    for (int remaining = batches.size(); remaining > 0; remaining--) {
+      PendingRequestBatch pending = batches.removeFirst();
+      if (pending.isExpired(nowNanos) && !waitingSessions.contains(pending.batch.sessionId())) {
+        batches.addLast(pending);
+      } else {
+        waitingSessions.add(pending.batch.sessionId());
+        waiting.add(pending);
+      }
+    }
+    if (!unreadBatches.isEmpty()) {
+      Set<PendingRequestBatch> promoted = new HashSet<>(batches);
+      unreadBatches.removeIf(promoted::contains);
+    }
+    batches.addAll(waiting);
   }
 
   PendingRequestBatch removeFirst() {
@@ -83,14 +129,22 @@ final class RequestBatchQueue {
   /** Starts the disk reads of the queued writes, as far as the loader allows. */
   void startReads(Evaluator evaluator, Evaluator.Target target) {
     ByteReader input = workspace.operations;
+    long nowNanos = unreadBatches.isEmpty() ? 0 : loop.getNanoTime();
     loader.setPrefetching(true);
     while (!unreadBatches.isEmpty() && !loader.isFull()) {
       PendingRequestBatch pending = unreadBatches.getFirst();
       pending.wrapWrites(input, Math.max(pending.position, pending.prefetchPosition));
+      if (pending.batch.isExpired(nowNanos)) {
+        input.skip(input.getRemaining());
+      }
       while (input.hasRemaining() && !loader.isFull()) {
+        long readCount = loader.getStartedReadCount();
         int length = input.readVarInt();
         evaluator.prefetch(target, pending.batch.frame(), input.skip(length), length);
         pending.prefetchPosition = input.getPosition();
+        if (loader.getStartedReadCount() > readCount) {
+          pending.readEndPosition = Math.max(pending.readEndPosition, input.getPosition());
+        }
       }
       if (!input.hasRemaining()) {
         unreadBatches.removeFirst();

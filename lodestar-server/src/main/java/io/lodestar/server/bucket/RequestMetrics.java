@@ -59,6 +59,7 @@ public final class RequestMetrics {
   private final Int2LongOpenHashMap countsByTable = new Int2LongOpenHashMap();
   private long latencySumMicros;
   private long startCount;
+  private long expiredCount;
 
   public RequestMetrics(EventLoop loop) {
     this.loop = loop;
@@ -77,6 +78,15 @@ public final class RequestMetrics {
       latencyCounts[index >= 0 ? index : -index - 1]++;
       latencySumMicros += latencyMicros;
     }
+  }
+
+  void countExpiry() {
+    expiredCount++;
+  }
+
+  /** Returns how many requests have reached their deadlines in a queue of this shard. */
+  public long getExpiredCount() {
+    return expiredCount;
   }
 
   public Totals getTotals() {

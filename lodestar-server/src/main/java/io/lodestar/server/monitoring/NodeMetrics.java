@@ -65,6 +65,10 @@ final class NodeMetrics {
         "Requests refused for a full WAL or a lack of credit.",
         ShardSample::overloadRefusalCount);
     addCounter(
+        "expired_requests",
+        "Writes and lookups that reached their deadlines in a queue.",
+        ShardSample::expiredRequestCount);
+    addCounter(
         "elections",
         "Times that this node has become the leader of a bucket.",
         ShardSample::electionCount);

@@ -21,6 +21,7 @@ record ShardSample(
     Map<Integer, Long> writesByTable,
     Map<Integer, Long> lookupsByTable,
     long overloadRefusalCount,
+    long expiredRequestCount,
     long electionCount,
     int replicaCount,
     int leaderlessCount,

@@ -94,6 +94,7 @@ final class ShardSampler {
         shard.getWriteMetrics().getCountsByTable(),
         shard.getLookupMetrics().getCountsByTable(),
         shard.getOverloadRefusalCount(),
+        shard.getWriteMetrics().getExpiredCount() + shard.getLookupMetrics().getExpiredCount(),
         shard.getReplicaHost().getElectionCount(),
         shard.getBuckets().size(),
         countBuckets(bucket -> bucket.getLeaderId() == NodeInfo.NO_NODE),

@@ -19,6 +19,12 @@ final class RoundRunner {
   /** A hot group waits for the next round after this many entries, so that others get a turn. */
   private static final int MAX_VISIT_COUNT = 32;
 
+  /**
+   * From this duration of a round on, each group gets one entry. With large rows, a round would
+   * otherwise last for seconds, in which the queued writes of other groups could not even expire.
+   */
+  private static final long LONG_ROUND_NANOS = 32_000_000;
+
   /** A longer round releases its entries in parts, so that replication overlaps evaluation. */
   private static final long MAX_HOLD_NANOS = 4_000_000;
 
@@ -36,6 +42,7 @@ final class RoundRunner {
   private int remainingCount;
 
   private int visitCount;
+  private long roundStartNanos;
   private long holdStartNanos;
   private boolean sealing;
 
@@ -84,7 +91,8 @@ final class RoundRunner {
     if (isDue()) {
       remainingCount = waiting.size();
       pacer.recordRound(remainingCount, roundTripNanos.getAsLong());
-      holdStartNanos = loop.getNanoTime();
+      roundStartNanos = loop.getNanoTime();
+      holdStartNanos = roundStartNanos;
       task.runSlice();
     }
   }
@@ -108,11 +116,11 @@ final class RoundRunner {
     sealing = true;
     batch.removeIf(leader -> !leader.sealEntry());
     sealing = false;
-    if (++visitCount == MAX_VISIT_COUNT) {
+    long nowNanos = loop.getNanoTime();
+    if (++visitCount == MAX_VISIT_COUNT || nowNanos - roundStartNanos > LONG_ROUND_NANOS) {
       batch.forEach(this::add);
       batch.clear();
     }
-    long nowNanos = loop.getNanoTime();
     if (!isRunning() || nowNanos - holdStartNanos > MAX_HOLD_NANOS) {
       holdStartNanos = nowNanos;
       held.drain(release);

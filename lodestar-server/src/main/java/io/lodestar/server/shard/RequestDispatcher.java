@@ -24,6 +24,7 @@ import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -93,8 +94,9 @@ final class RequestDispatcher {
     // The whole frame is decoded first, so a malformed one has no effect.
     List<WriteRequestBatch> batches = new ArrayList<>();
     input.wrap(frame, 1, frame.length - 1);
+    long nowNanos = loop.getNanoTime();
     while (input.hasRemaining()) {
-      batches.add(WriteRequestBatch.read(input, client.getCaller()));
+      batches.add(WriteRequestBatch.read(input, client.getCaller(), nowNanos));
     }
     input.clear();
     batches.removeIf(batch -> !chargeOrRefuse(client, batch));
@@ -159,6 +161,7 @@ final class RequestDispatcher {
 
   void dispatchLookups(ClientEndpoint client, byte[] frame) {
     input.wrap(frame, 1, frame.length - 1);
+    long nowNanos = loop.getNanoTime();
     while (input.hasRemaining()) {
       int kind = input.readByte();
       if (kind != LookupRequests.KEY && kind != LookupRequests.PREFIX) {
@@ -167,6 +170,7 @@ final class RequestDispatcher {
       long tag = input.readVarLong();
       long groupId = input.readVarLong();
       int schemaId = input.readVarInt();
+      long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(input.readVarInt());
       byte[] key = input.readSizedBytes();
       PageRange page =
           kind == LookupRequests.PREFIX
@@ -186,7 +190,7 @@ final class RequestDispatcher {
             client.describeCreditLimit(RequestKind.LOOKUP));
         continue;
       }
-      submitLookup(client, tag, groupId, schemaId, key, page, cost);
+      submitLookup(client, tag, groupId, schemaId, key, page, cost, deadlineNanos);
     }
   }
 
@@ -197,7 +201,8 @@ final class RequestDispatcher {
       int schemaId,
       byte[] key,
       @Nullable PageRange page,
-      int cost) {
+      int cost,
+      long deadlineNanos) {
     Caller caller = client.getCaller();
     Bucket bucket = buckets.apply(groupId);
     if (bucket == null) {
@@ -211,12 +216,13 @@ final class RequestDispatcher {
           0,
           caller.formatDenial(Permission.READ, bucket.getTable().name()));
     } else if (bucket.isElecting()) {
-      bucket.runAfterElection(() -> submitLookup(client, tag, groupId, schemaId, key, page, cost));
+      bucket.runAfterElection(
+          () -> submitLookup(client, tag, groupId, schemaId, key, page, cost, deadlineNanos));
       return;
     } else if (schemaId != bucket.getTable().schema().getId()) {
       refuseSchema(client, tag, bucket.getTable().schema(), schemaId);
     } else {
-      bucket.submitLookup(client, tag, key, page, cost);
+      bucket.submitLookup(client, tag, key, page, cost, deadlineNanos);
       return;
     }
     client.finishLookup(groupId, cost);

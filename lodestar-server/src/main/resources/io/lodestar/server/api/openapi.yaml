@@ -40,7 +40,7 @@ paths:
               schema: {$ref: "#/components/schemas/Table"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/write:
-    parameters: [{$ref: "#/components/parameters/table"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
     post:
       operationId: write
       summary: Applies one operation or atomic batch. Needs the write permission.
@@ -69,7 +69,7 @@ paths:
               schema: {$ref: "#/components/schemas/WriteResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/multi-write:
-    parameters: [{$ref: "#/components/parameters/table"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
     post:
       operationId: multiWrite
       summary: Applies many independent operations or batches, each bucket's in order. Needs the write permission.
@@ -108,7 +108,7 @@ paths:
                         - $ref: "#/components/schemas/WriteFailure"
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/lookup:
-    parameters: [{$ref: "#/components/parameters/table"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
     post:
       operationId: lookup
       summary: Returns the row of one primary key. Needs the read permission.
@@ -125,7 +125,7 @@ paths:
               schema: {$ref: "#/components/schemas/LookupResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/multi-get:
-    parameters: [{$ref: "#/components/parameters/table"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
     post:
       operationId: multiGet
       summary: Returns the rows of many primary keys. Needs the read permission.
@@ -146,7 +146,7 @@ paths:
                   results: {type: array, items: {$ref: "#/components/schemas/LookupResult"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/scan-bucket-key:
-    parameters: [{$ref: "#/components/parameters/table"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
     post:
       operationId: scanBucketKey
       summary: Returns a page of the rows that share a bucket key, from the index. Needs the read permission.
@@ -321,6 +321,11 @@ components:
     certificate: {type: mutualTLS}
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string}}
+    timeout:
+      name: timeout
+      in: query
+      description: The time within which the node answers, from 10ms to 30s. A request that cannot start in time gets status 503.
+      schema: {type: string, default: 30s, example: 2s}
     generation:
       name: generation
       in: query

@@ -26,6 +26,7 @@ import io.lodestar.server.bucket.session.Session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,9 @@ class EvaluatorTest {
     }
     Session session = commitAll();
 
-    assertThat(expectedResults).map(Result::status).contains(WriteStatus.values());
+    assertThat(expectedResults)
+        .map(Result::status)
+        .containsAll(EnumSet.complementOf(EnumSet.of(WriteStatus.EXPIRED)));
     for (int index = 0; index < expectedResults.size(); index++) {
       assertThat(new Result(session.getStatus(index), session.getOffset(index)))
           .as("write %d", index)
@@ -267,7 +270,9 @@ class EvaluatorTest {
 
   private void evaluate(byte[] write) {
     entry.startSession(
-        new WriteRequestBatch(0, 0, 0, 1, 1, 0, 0, 0, 0, 0, sequence, 1, write, 0, 0), sequence++);
+        new WriteRequestBatch(
+            0, 0, 0, 1, 1, 0, 0, 0, 0, 0, sequence, 1, write, 0, 0, Long.MAX_VALUE),
+        sequence++);
     boolean evaluated = false;
     while (!evaluated) {
       evaluated =

@@ -43,10 +43,12 @@ class KeyMigrationTest {
     LogState state = readOldState(2);
     var entry = new EntryBuilder(state.getPosition());
     entry.startSession(
-        new WriteRequestBatch(0, 0, 0, 2, STAMP, FINGERPRINT, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0),
+        new WriteRequestBatch(
+            0, 0, 0, 2, STAMP, FINGERPRINT, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0, Long.MAX_VALUE),
         1);
     entry.startSession(
-        new WriteRequestBatch(0, 0, 0, 4, STAMP, FINGERPRINT, 0, 0, 0, 1, 0, 1, new byte[0], 0, 0),
+        new WriteRequestBatch(
+            0, 0, 0, 4, STAMP, FINGERPRINT, 0, 0, 0, 1, 0, 1, new byte[0], 0, 0, Long.MAX_VALUE),
         1);
     entry.addExpiry(3);
     entry.addExpiry(5);

@@ -128,7 +128,8 @@ class PrefetchTest {
             RUN_LENGTH,
             array,
             0,
-            array.length));
+            array.length,
+            Long.MAX_VALUE));
   }
 
   private static <T> T createStub(Class<T> type) {

@@ -190,7 +190,22 @@ class SessionEpochTest {
 
     var delayed =
         new WriteRequestBatch(
-            0, 0, 0, 1, 2 * NOW_MICROS, FINGERPRINT, 0, 0, 595_000, 0, 0, 1, new byte[0], 0, 0);
+            0,
+            0,
+            0,
+            1,
+            2 * NOW_MICROS,
+            FINGERPRINT,
+            0,
+            0,
+            595_000,
+            0,
+            0,
+            1,
+            new byte[0],
+            0,
+            0,
+            Long.MAX_VALUE);
     assertThat(createOverlay().check(delayed, SCHEMA, NOW_MICROS).refusal())
         .isEqualTo(Refusal.POSSIBLY_DELAYED);
   }
@@ -202,7 +217,22 @@ class SessionEpochTest {
     for (long unscopedId : List.of(1L, 2L)) {
       var batch =
           new WriteRequestBatch(
-              0, 0, 0, 9, NOW_MICROS, 2, unscopedId, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+              0,
+              0,
+              0,
+              9,
+              NOW_MICROS,
+              2,
+              unscopedId,
+              0,
+              0,
+              0,
+              0,
+              1,
+              new byte[0],
+              0,
+              0,
+              Long.MAX_VALUE);
       assertThat(createOverlay().getKeys().resolveKey(batch).sessionId())
           .isEqualTo(unscopedId == 1 ? 1 : 9);
     }
@@ -230,7 +260,22 @@ class SessionEpochTest {
 
   private static WriteRequestBatch newBatch(long sessionId, long stamp, long fingerprint) {
     return new WriteRequestBatch(
-        0, 0, 0, sessionId, stamp, fingerprint, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+        0,
+        0,
+        0,
+        sessionId,
+        stamp,
+        fingerprint,
+        0,
+        0,
+        0,
+        0,
+        0,
+        1,
+        new byte[0],
+        0,
+        0,
+        Long.MAX_VALUE);
   }
 
   private List<Long> listKeysWithResult() {

@@ -73,8 +73,12 @@ class SessionOverlayTest {
 
   @Test
   void otherFingerprintIsRefusedBeforeAndAfterCommit() {
-    var first = new WriteRequestBatch(0, 0, 0, 1, 500, 6, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
-    var other = new WriteRequestBatch(0, 0, 0, 1, 500, 10, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var first =
+        new WriteRequestBatch(
+            0, 0, 0, 1, 500, 6, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0, Long.MAX_VALUE);
+    var other =
+        new WriteRequestBatch(
+            0, 0, 0, 1, 500, 10, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0, Long.MAX_VALUE);
     SessionOverlay.ActiveSession active = sessions.admit(first, entry);
     assertThat(checkBatch(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
     commitWrite(first);
@@ -135,9 +139,12 @@ class SessionOverlayTest {
             .getColumns());
     for (int id = 1; id <= 100_000; id++) {
       WriteRequestBatch batch =
-          new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0);
+          new WriteRequestBatch(
+              0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0, Long.MAX_VALUE);
       if (checkBatch(batch, NOW_MICROS) != null) {
-        batch = new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0);
+        batch =
+            new WriteRequestBatch(
+                0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0, Long.MAX_VALUE);
       }
       assertThat(checkBatch(batch, NOW_MICROS)).isNull();
       SessionOverlay.ActiveSession active = sessions.admit(batch, entry);
@@ -204,7 +211,22 @@ class SessionOverlayTest {
   private static WriteRequestBatch newBatch(
       long sessionId, long stamp, long confirmedSequence, long sequence) {
     return new WriteRequestBatch(
-        0, 0, 0, sessionId, stamp, 0, 0, 0, 0, confirmedSequence, sequence, 1, new byte[0], 0, 0);
+        0,
+        0,
+        0,
+        sessionId,
+        stamp,
+        0,
+        0,
+        0,
+        0,
+        confirmedSequence,
+        sequence,
+        1,
+        new byte[0],
+        0,
+        0,
+        Long.MAX_VALUE);
   }
 
   private void commitWrite(WriteRequestBatch batch) {

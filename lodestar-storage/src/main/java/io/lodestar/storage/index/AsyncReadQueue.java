@@ -77,7 +77,11 @@ final class AsyncReadQueue {
     do {
       while (reader.getPendingCount() < depth && !waiting.isEmpty()) {
         ReadQueue.Request request = waiting.remove();
-        engine.startRead(request.getLookup(), reader, isDecided -> endRead(request, isDecided));
+        if (request.skipIfExpired()) {
+          decided.add(request);
+        } else {
+          engine.startRead(request.getLookup(), reader, isDecided -> endRead(request, isDecided));
+        }
       }
       reader.submitReads();
     } while (reader.getPendingCount() == 0 && !waiting.isEmpty());

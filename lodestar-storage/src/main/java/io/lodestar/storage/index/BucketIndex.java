@@ -2,6 +2,7 @@ package io.lodestar.storage.index;
 
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,14 @@ public interface BucketIndex {
 
     /** Reports that the row could not be read, or that the index was cleared or dropped. */
     void onFailure(Throwable cause);
+
+    /**
+     * Returns whether the row is no longer needed. Any thread may call it, just before the disk
+     * would be read. If it is true, {@link #onFailure} gets a {@link CancellationException}.
+     */
+    default boolean isExpired() {
+      return false;
+    }
   }
 
   /** Returns the state of the last durable flush, or null if the index is new, cleared or lost. */

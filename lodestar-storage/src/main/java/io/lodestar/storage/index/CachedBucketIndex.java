@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class CachedBucketIndex implements BucketIndex {
   private static final byte[] NO_BYTES = new byte[0];
   private static final int MAX_PRELOAD_COUNT = 64;
+  private static final CancellationException EXPIRY =
+      new CancellationException("the read has expired");
 
   private static final ReadCallback IGNORING_CALLBACK =
       new ReadCallback() {
@@ -498,7 +501,10 @@ final class CachedBucketIndex implements BucketIndex {
     private final ReadQueue queue;
 
     /** Null during a preload. */
-    private @Nullable ReadCallback callback;
+    private volatile @Nullable ReadCallback callback;
+
+    /** Set before the read would start, on the thread that then schedules {@link #complete}. */
+    private boolean skipped;
 
     private long flushCountAtStart = NOT_READ;
     private RowLookup lookup;
@@ -527,6 +533,13 @@ final class CachedBucketIndex implements BucketIndex {
     }
 
     @Override
+    public boolean skipIfExpired() {
+      ReadCallback receiver = callback;
+      skipped = receiver != null && receiver.isExpired();
+      return skipped;
+    }
+
+    @Override
     public void complete() {
       IOException error = lookup.getFailure();
       if (error != null && findFailure(invalidationCountAtStart) == null) {
@@ -537,7 +550,7 @@ final class CachedBucketIndex implements BucketIndex {
         preloads.remove(sortKey, this);
         receiver = IGNORING_CALLBACK;
       }
-      Throwable cause = findFailure(invalidationCountAtStart);
+      Throwable cause = skipped ? EXPIRY : findFailure(invalidationCountAtStart);
       if (cause != null) {
         receiver.onFailure(cause);
         return;

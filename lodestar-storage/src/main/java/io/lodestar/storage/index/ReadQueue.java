@@ -24,6 +24,9 @@ final class ReadQueue {
   interface Request {
     RowLookup getLookup();
 
+    /** Returns whether the request must complete without its lookup. Runs on any thread. */
+    boolean skipIfExpired();
+
     /** Runs on the event loop, after the lookup. */
     void complete();
   }
@@ -33,6 +36,11 @@ final class ReadQueue {
     @Override
     public RowLookup getLookup() {
       return request.getLookup();
+    }
+
+    @Override
+    public boolean skipIfExpired() {
+      return request.skipIfExpired();
     }
 
     @Override
@@ -175,12 +183,19 @@ final class ReadQueue {
       int batchSize =
           Math.clamp(waitingCount.get() / BACKLOG_BATCH_COUNT, initialBatchSize, maxBatchSize);
       for (Request request; requests.size() < batchSize && (request = waiting.poll()) != null; ) {
-        requests.add(request);
-        lookups.add(request.getLookup());
+        if (request.skipIfExpired()) {
+          waitingCount.decrementAndGet();
+          submitCompletion(request);
+        } else {
+          requests.add(request);
+          lookups.add(request.getLookup());
+        }
       }
       startWorkerIfNeeded();
       waitingCount.addAndGet(-requests.size());
-      engine.readRows(lookups, indexes -> completeRequests(requests, indexes));
+      if (!requests.isEmpty()) {
+        engine.readRows(lookups, indexes -> completeRequests(requests, indexes));
+      }
     }
     workerCount.decrementAndGet();
     startWorkerIfNeeded();

@@ -27,6 +27,9 @@ abstract class BucketQueue {
   private static final int FAILURES_PER_ROUTING_REFRESH = 8;
 
   private static final String NO_RESPONSE = "no response";
+  private static final String OVERLOADED = "it is overloaded or stalled";
+
+  private record Timeout(long millis, String reason, LodestarException exception) {}
 
   /**
    * On this many nodes, a frame has so few rows that its packet costs more than a hand-off between
@@ -57,6 +60,7 @@ abstract class BucketQueue {
   private long followedHints;
 
   private String lastError = NO_RESPONSE;
+  private @Nullable Timeout timeout;
 
   BucketQueue(Dispatcher dispatcher, TableContext table, int bucket) {
     this.dispatcher = dispatcher;
@@ -132,6 +136,7 @@ abstract class BucketQueue {
   /** An inactive queue is not told of link failures, so it must not count on a link's flush. */
   final void deactivate() {
     active = false;
+    timeout = null;
     enqueuedOnLink = false;
   }
 
@@ -191,15 +196,40 @@ abstract class BucketQueue {
     backOff(reason, FAILOVER_BACKOFF_NANOS);
   }
 
-  final LodestarException newTimeoutException() {
-    return new LodestarException(
-        ErrorCode.UNAVAILABLE,
-        String.format(
-            "bucket %d of table '%s' timed out after %d ms (%s)",
-            bucket,
-            table.getInfo().name(),
-            dispatcher.getConfig().requestTimeout().toMillis(),
-            lastError));
+  /**
+   * Returns whether a request that was never sent must fail. After a failure it may use its whole
+   * timeout, since it then waits for a leader and not behind other requests.
+   */
+  final boolean isTooLateToSend(Request request, long nowNanos) {
+    return failureCount == 0 && !awaitingRoute
+        ? request.isInReserve(nowNanos)
+        : request.isExpired(nowNanos);
+  }
+
+  /** Returns the failure of a request that has reached its deadline or its reserve. */
+  final LodestarException getTimeoutException(Request request, long nowNanos) {
+    return request.isExpired(nowNanos)
+        ? getException(request, lastError)
+        : getOverloadException(request);
+  }
+
+  final LodestarException getOverloadException(Request request) {
+    return getException(request, failureCount == 0 ? OVERLOADED : lastError);
+  }
+
+  /** In an overload most requests fail, so they share an exception and its stack trace. */
+  private LodestarException getException(Request request, String reason) {
+    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(request.getTimeoutNanos());
+    if (timeout == null || timeout.millis() != timeoutMillis || !timeout.reason().equals(reason)) {
+      String format =
+          reason.equals(OVERLOADED)
+              ? "bucket %d of table '%s' cannot serve the request within its timeout of %d ms (%s)"
+              : "bucket %d of table '%s' timed out after %d ms (%s)";
+      String message = String.format(format, bucket, table.getInfo().name(), timeoutMillis, reason);
+      timeout =
+          new Timeout(timeoutMillis, reason, new LodestarException(ErrorCode.UNAVAILABLE, message));
+    }
+    return timeout.exception();
   }
 
   /** Returns the exception for a refusal that a retry would get too, or null for any other. */

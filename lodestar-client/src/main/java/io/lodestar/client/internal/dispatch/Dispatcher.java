@@ -2,7 +2,6 @@ package io.lodestar.client.internal.dispatch;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,7 @@ public final class Dispatcher {
   private final Queue<WriteBatch> batchPool = new ArrayBlockingQueue<>(MAX_POOLED_BATCH_COUNT);
   private final EventLoop loop;
   private final ClientConfig config;
-  private final Semaphore freeBytes;
+  private final BufferBudget budget;
   private final RequestFrames frames;
   private final Map<TableContext, TableQueues> tables = new LinkedHashMap<>();
   private final Map<ShardAddress, ShardLink> links = new LinkedHashMap<>();
@@ -55,8 +53,10 @@ public final class Dispatcher {
   /** The links that need ticks. An idle connection costs nothing, however many there are. */
   private List<ShardLink> activeLinks = new ArrayList<>();
 
+  /** The completed requests that {@link #budget} still counts. */
+  private final List<Request> releasedRequests = new ArrayList<>();
+
   private long nextWriteQueueId;
-  private int releasedBytes;
   private int unreleasedRequestCount;
   private boolean ticking;
   private boolean stopped;
@@ -66,7 +66,7 @@ public final class Dispatcher {
     this.client = client;
     loop = client.getLoop();
     config = client.getConfig();
-    freeBytes = new Semaphore(config.bufferBytes());
+    budget = new BufferBudget(config.bufferBytes());
     frames = new RequestFrames(config.maxRowsPerRequest());
   }
 
@@ -76,35 +76,43 @@ public final class Dispatcher {
     return batch != null ? batch : new WriteBatch(batchPool);
   }
 
-  /** Submits requests of one table. If they cannot be accepted, they fail on the calling thread. */
-  public void submit(List<Request> requests) {
-    int cost = 0;
-    for (int i = 0; i < requests.size(); i++) {
-      cost += requests.get(i).getCost();
+  /**
+   * Submits requests of one table. Those of a bucket without space in the buffer wait for it, if
+   * this thread may, and delay no others. If they get none, they fail on the calling thread.
+   */
+  public void submit(List<Request> requests, long timeoutNanos) {
+    long submissionNanos = loop.getNanoTime();
+    long deadlineNanos = submissionNanos + timeoutNanos;
+    for (List<Request> pending = requests; ; ) {
+      List<Request> refused = new ArrayList<>(0);
+      List<Request> accepted = budget.tryAcquire(pending, refused);
+      if (!accepted.isEmpty()
+          && (closed || !passToLoop(accepted, submissionNanos, deadlineNanos))) {
+        budget.release(accepted);
+        reject(accepted, ClientContext.newClosedException());
+      }
+      if (refused.isEmpty()) {
+        return;
+      }
+      if (!awaitSpace(refused, deadlineNanos)) {
+        reject(
+            refused,
+            new LodestarException(
+                ErrorCode.UNAVAILABLE,
+                "the client's buffer of " + config.bufferBytes() + " bytes is full"));
+        return;
+      }
+      pending = refused;
     }
-    long deadlineNanos = loop.getNanoTime() + config.requestTimeout().toNanos();
-    LodestarException failure;
-    if (!acquireBytes(cost, config.requestTimeout().toNanos())) {
-      failure =
-          new LodestarException(
-              ErrorCode.UNAVAILABLE,
-              "the client's buffer of " + config.bufferBytes() + " bytes is full");
-    } else if (closed || !passToLoop(requests, deadlineNanos)) {
-      freeBytes.release(cost);
-      failure = ClientContext.newClosedException();
-    } else {
-      return;
-    }
-    reject(requests, failure);
   }
 
   /** Returns false if the requests were taken back, since a concurrent close may stop the loop. */
-  private boolean passToLoop(List<Request> requests, long deadlineNanos) {
+  private boolean passToLoop(List<Request> requests, long submissionNanos, long deadlineNanos) {
     var isClaimed = new AtomicBoolean();
     loop.execute(
         () -> {
           if (isClaimed.compareAndSet(false, true)) {
-            enqueue(requests, deadlineNanos);
+            enqueue(requests, submissionNanos, deadlineNanos);
           }
         });
     return !closed || !isClaimed.compareAndSet(false, true);
@@ -114,10 +122,8 @@ public final class Dispatcher {
   public void close() {
     closed = true;
     // An executor stops its workers with an interrupt, after which they close their clients.
-    if (client.getEnvironment().isBlockingAllowed()
-        && Uninterruptibles.tryAcquireUninterruptibly(
-            freeBytes, config.bufferBytes(), config.requestTimeout().plusNanos(10 * TICK_NANOS))) {
-      freeBytes.release(config.bufferBytes());
+    if (client.getEnvironment().isBlockingAllowed()) {
+      budget.awaitEmpty(config.requestTimeout().toNanos() + 10 * TICK_NANOS);
     }
     loop.execute(this::stop);
   }
@@ -184,15 +190,15 @@ public final class Dispatcher {
 
   /** Frees a request's share of the buffer, with the next {@link #publishReleasedBytes}. */
   void release(Request request) {
-    releasedBytes += request.getCost();
+    releasedRequests.add(request);
     unreleasedRequestCount--;
     request.releaseBuffer();
   }
 
   void publishReleasedBytes() {
-    if (releasedBytes > 0) {
-      freeBytes.release(releasedBytes);
-      releasedBytes = 0;
+    if (!releasedRequests.isEmpty()) {
+      budget.release(releasedRequests);
+      releasedRequests.clear();
     }
   }
 
@@ -216,19 +222,26 @@ public final class Dispatcher {
     }
   }
 
-  private boolean acquireBytes(int byteCount, long timeoutNanos) {
+  /** Returns false if the requests must fail. It ends at each tick, since any of them may fit. */
+  private boolean awaitSpace(List<Request> requests, long deadlineNanos) {
+    long remainingNanos = deadlineNanos - loop.getNanoTime();
+    if (remainingNanos <= 0
+        || !config.waitsForBuffer()
+        || !client.getEnvironment().isBlockingAllowed()) {
+      return false;
+    }
     try {
-      return freeBytes.tryAcquire(byteCount)
-          || (client.getEnvironment().isBlockingAllowed()
-              && freeBytes.tryAcquire(byteCount, timeoutNanos, TimeUnit.NANOSECONDS));
+      budget.awaitSpace(requests, Math.min(remainingNanos, TICK_NANOS));
+      return true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return false;
     }
   }
 
-  private void enqueue(List<Request> requests, long deadlineNanos) {
+  private void enqueue(List<Request> requests, long submissionNanos, long deadlineNanos) {
     if (stopped) {
+      budget.release(requests);
       reject(requests, ClientContext.newClosedException());
       return;
     }
@@ -237,6 +250,7 @@ public final class Dispatcher {
         tables.computeIfAbsent(requests.get(0).table, table -> new TableQueues(this, table));
     for (int i = 0; i < requests.size(); i++) {
       Request request = requests.get(i);
+      request.submissionNanos = submissionNanos;
       request.deadlineNanos = deadlineNanos;
       BucketQueue queue = queues.add(request);
       if (!queue.active) {

@@ -24,8 +24,8 @@ public final class KeyLookup extends Lookup {
   }
 
   @Override
-  void encode(ByteWriter frame, long tag, long groupId, int schemaId) {
-    LookupRequests.writeKeyLookup(frame, tag, groupId, schemaId, payload, 0, payload.length);
+  void encode(ByteWriter frame, long tag, long groupId, int schemaId, int timeoutMillis) {
+    LookupRequests.writeKeyLookup(frame, tag, groupId, schemaId, timeoutMillis, payload);
   }
 
   /** {@code row} is null if the key is absent. */

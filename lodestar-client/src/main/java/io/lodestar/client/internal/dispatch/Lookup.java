@@ -22,6 +22,10 @@ abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
     payload = key;
   }
 
+  final boolean wasSent() {
+    return queue != null;
+  }
+
   final LookupQueue getQueue() {
     return requireNonNull(queue);
   }
@@ -35,5 +39,5 @@ abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
 
   abstract int getCreditCost();
 
-  abstract void encode(ByteWriter frame, long tag, long groupId, int schemaId);
+  abstract void encode(ByteWriter frame, long tag, long groupId, int schemaId, int timeoutMillis);
 }

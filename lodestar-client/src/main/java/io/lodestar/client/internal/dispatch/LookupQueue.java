@@ -75,7 +75,12 @@ final class LookupQueue extends BucketQueue {
       inFlightCount++;
       credit.consume(lookup.getCreditCost());
       lookup.queue = this;
-      lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId, schemaId);
+      lookup.encode(
+          frames.getLookupFrame(),
+          target.registerLookup(lookup),
+          groupId,
+          schemaId,
+          lookup.getServerTimeoutMillis(frames.getSendNanos()));
       frames.recordLookup();
     }
   }
@@ -116,7 +121,10 @@ final class LookupQueue extends BucketQueue {
 
   void handleRefusal(
       ShardLink source, Lookup lookup, Refusal refusal, long detail, String message) {
-    LodestarException permanentFailure = toPermanentFailure(refusal, message);
+    LodestarException permanentFailure =
+        refusal == Refusal.EXPIRED
+            ? getOverloadException(lookup)
+            : toPermanentFailure(refusal, message);
     if (permanentFailure != null) {
       failInFlight(lookup, permanentFailure);
       return;
@@ -150,15 +158,15 @@ final class LookupQueue extends BucketQueue {
 
   @Override
   void tick(long nowNanos) {
-    LodestarException timeout = null;
     // Retried lookups are out of deadline order, so the whole queue is checked.
     for (int remaining = unsent.size(); remaining > 0; remaining--) {
       Lookup lookup = unsent.removeFirst();
       if (lookup.completed) {
         dispatcher.release(lookup);
-      } else if (lookup.isExpired(nowNanos)) {
-        timeout = timeout == null ? newTimeoutException() : timeout;
-        fail(lookup, timeout);
+      } else if (lookup.wasSent()
+          ? lookup.isExpired(nowNanos)
+          : isTooLateToSend(lookup, nowNanos)) {
+        fail(lookup, getTimeoutException(lookup, nowNanos));
       } else {
         unsent.addLast(lookup);
       }

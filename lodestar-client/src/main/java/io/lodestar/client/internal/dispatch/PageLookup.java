@@ -55,8 +55,9 @@ public final class PageLookup extends Lookup {
   }
 
   @Override
-  void encode(ByteWriter frame, long tag, long groupId, int schemaId) {
-    LookupRequests.writePrefixLookup(frame, tag, groupId, schemaId, payload, afterKey, maxRowCount);
+  void encode(ByteWriter frame, long tag, long groupId, int schemaId, int timeoutMillis) {
+    LookupRequests.writePrefixLookup(
+        frame, tag, groupId, schemaId, timeoutMillis, payload, afterKey, maxRowCount);
   }
 
   void complete(RowReader reader, List<Responses.VersionedRow> rows, boolean hasMore) {

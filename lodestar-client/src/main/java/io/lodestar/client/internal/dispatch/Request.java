@@ -2,15 +2,25 @@ package io.lodestar.client.internal.dispatch;
 
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.internal.routing.TableContext;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A write or lookup between its submission and its one completion. */
+/**
+ * A write or lookup between its submission and its one completion.
+ *
+ * <p>The end of its timeout is a <em>reserve</em>. In an overload, every request would otherwise
+ * start just before its deadline, and none would finish. So a request that is still queued in the
+ * client when the reserve begins fails there, and the server refuses one that is still queued in
+ * the middle of it. See journal/deadlines.md.
+ */
 public abstract sealed class Request permits WriteRequest, Lookup {
   private static final Logger LOG = LoggerFactory.getLogger(Request.class);
 
   /** Stands for a request's objects and its caller's, so that tiny requests are bounded too. */
   private static final int OVERHEAD_BYTES = 160;
+
+  private static final long MAX_RESERVE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   final TableContext table;
   final int bucket;
@@ -18,6 +28,7 @@ public abstract sealed class Request permits WriteRequest, Lookup {
   /** The length of the encoded operation or key. */
   final int length;
 
+  long submissionNanos;
   long deadlineNanos;
 
   Request(TableContext table, int bucket, int length) {
@@ -36,6 +47,25 @@ public abstract sealed class Request permits WriteRequest, Lookup {
 
   final boolean isExpired(long nowNanos) {
     return nowNanos - deadlineNanos >= 0;
+  }
+
+  final long getTimeoutNanos() {
+    return deadlineNanos - submissionNanos;
+  }
+
+  final long getReserveNanos() {
+    return Math.min(getTimeoutNanos() / 2, MAX_RESERVE_NANOS);
+  }
+
+  final boolean isInReserve(long nowNanos) {
+    return deadlineNanos - nowNanos <= getReserveNanos();
+  }
+
+  /** Returns how long the server may queue a transmission that is sent at {@code nowNanos}. */
+  final int getServerTimeoutMillis(long nowNanos) {
+    long remainingNanos = Math.max(0, deadlineNanos - nowNanos);
+    long timeoutNanos = remainingNanos - Math.min(getReserveNanos(), remainingNanos) / 2;
+    return (int) Math.min(timeoutNanos / 1_000_000, Integer.MAX_VALUE);
   }
 
   final void fail(LodestarException failure) {

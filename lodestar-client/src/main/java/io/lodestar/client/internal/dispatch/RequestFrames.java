@@ -15,11 +15,21 @@ final class RequestFrames {
   private final ByteWriter lookupFrame = new ByteWriter();
   private int writeCount;
   private int lookupCount;
+  private long sendNanos;
 
   RequestFrames(int maxRowCount) {
     this.maxRowCount = maxRowCount;
     writeFrame.writeByte(FrameType.WRITE);
     lookupFrame.writeByte(FrameType.LOOKUP);
+  }
+
+  /** Sets the time that the requests of one flush share, so that they read no clock. */
+  void setSendNanos(long nanos) {
+    sendNanos = nanos;
+  }
+
+  long getSendNanos() {
+    return sendNanos;
   }
 
   ByteWriter getWriteFrame() {

@@ -92,7 +92,9 @@ final class ResponseHandler implements Responses.Handler {
     ticksWithoutResult = Math.min(ticksWithoutResult + 1, Short.MAX_VALUE);
     retriedLookups.values().removeIf(lookup -> lookup.completed);
     for (Lookup expired : lookups.removeIf(lookup -> lookup.isExpired(nowNanos)).values()) {
-      expired.getQueue().failInFlight(expired, expired.getQueue().newTimeoutException());
+      expired
+          .getQueue()
+          .failInFlight(expired, expired.getQueue().getTimeoutException(expired, nowNanos));
     }
   }
 

@@ -293,6 +293,7 @@ final class ShardLink {
     // A queue that fills a frame enqueues itself again, which must not request another flush.
     flushRequested = true;
     RequestFrames frames = dispatcher.getFrames();
+    frames.setSendNanos(loop.getNanoTime());
     while (state == State.READY
         && (lookupCredit.isFlushNeeded() || writeCredit.isFlushNeeded())
         && requireNonNull(channel).isWritable()) {

@@ -61,6 +61,14 @@ final class WriteQueue extends BucketQueue {
   private long sendSequence;
   private long tailSequence;
 
+  /** The writes from here on were never sent, so their sequences may still change. */
+  private long unsentSequence;
+
+  /** Whether a write may have an earlier deadline than one before it. */
+  private boolean hasUnorderedDeadlines;
+
+  private long lastDeadlineNanos;
+
   /** The values of {@link #tailSequence} at the last tick and at the one before. */
   private long lastTickSequence;
 
@@ -116,7 +124,7 @@ final class WriteQueue extends BucketQueue {
     sessionStamp = dispatcher.getLoop().getCurrentTimeMicros();
     stampNanos = dispatcher.getLoop().getNanoTime();
     ForwardedCall call = first.forwardedCall;
-    callStartNanos = call == null ? getSubmissionNanos(first) : call.startNanos();
+    callStartNanos = call == null ? first.submissionNanos : call.startNanos();
     isRepetitionOnly = call != null && call.isRepetitionOnly();
   }
 
@@ -124,9 +132,15 @@ final class WriteQueue extends BucketQueue {
     if (isEmpty()) {
       idleTickCount = 0;
       confirmationDue = false;
-      if (getSubmissionNanos(write) - stampNanos > STAMP_INTERVAL_NANOS) {
-        moveStamp(getSubmissionNanos(write));
+      hasUnorderedDeadlines = false;
+      lastDeadlineNanos = write.deadlineNanos;
+      if (write.submissionNanos - stampNanos > STAMP_INTERVAL_NANOS) {
+        moveStamp(write.submissionNanos);
       }
+    } else if (write.deadlineNanos - lastDeadlineNanos >= 0) {
+      lastDeadlineNanos = write.deadlineNanos;
+    } else {
+      hasUnorderedDeadlines |= lastDeadlineNanos - write.deadlineNanos > Dispatcher.TICK_NANOS;
     }
     if (tailSequence - headSequence == writes.length) {
       WriteRequest[] grown = new WriteRequest[2 * writes.length];
@@ -179,7 +193,8 @@ final class WriteQueue extends BucketQueue {
     int byteCount = 0;
     while (!confirmationDue && canSend() && frames.hasWriteSpace(count, byteCount)) {
       WriteRequest write = getWrite(sendSequence);
-      if (!credit.canConsume(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())) {
+      if (!credit.canConsume(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())
+          || !canShareDeadline(getWrite(firstSequence), write)) {
         break;
       }
       sendSequence++;
@@ -192,6 +207,7 @@ final class WriteQueue extends BucketQueue {
       return;
     }
     confirmationDue = false;
+    unsentSequence = Math.max(unsentSequence, sendSequence);
     sentConfirmedSequence = headSequence;
     if (idempotent) {
       transmissionNanos = dispatcher.getLoop().getNanoTime();
@@ -200,6 +216,9 @@ final class WriteQueue extends BucketQueue {
     ByteWriter frame = frames.getWriteFrame();
     WriteRequestWriter.writeBatchHeader(
         frame,
+        count == 0 || getWrite(firstSequence).completed
+            ? 0
+            : getWrite(firstSequence).getServerTimeoutMillis(frames.getSendNanos()),
         getTag(),
         groupId,
         table.getInfo().schema().getId(),
@@ -232,7 +251,11 @@ final class WriteQueue extends BucketQueue {
     if (status == WriteStatus.REJECTED) {
       lastRejectedSequence = sequence;
     }
-    write.complete(status, offset, error);
+    if (status == WriteStatus.EXPIRED) {
+      write.completeWithoutEffect(getOverloadException(write));
+    } else {
+      write.complete(status, offset, error);
+    }
     removeCompletedWrites();
     requestSend();
   }
@@ -259,7 +282,10 @@ final class WriteQueue extends BucketQueue {
     if (tag != getTag() || endSequence <= headSequence) {
       return;
     }
-    LodestarException permanentFailure = toPermanentFailure(refusal, message);
+    LodestarException permanentFailure =
+        refusal == Refusal.EXPIRED
+            ? getOverloadException(getWrite(headSequence))
+            : toPermanentFailure(refusal, message);
     // Only a prefix may fail: the bucket skips a sequence only below the confirmed one.
     if (permanentFailure != null && firstSequence <= headSequence) {
       while (headSequence < endSequence) {
@@ -309,14 +335,8 @@ final class WriteQueue extends BucketQueue {
       getWrite(sequence).detachFromBatch();
     }
     detachedSequence = endSequence;
+    failLateWrites(nowNanos);
     lastTickSequence = tailSequence;
-    if (getWrite(headSequence).isExpired(nowNanos)) {
-      LodestarException timeout = newTimeoutException();
-      while (!isEmpty() && getWrite(headSequence).isExpired(nowNanos)) {
-        abandonHead(timeout);
-      }
-      requestSend();
-    }
     // A shard that commits other writes is busy, and a second transmission would only add to that.
     if (link != null
         && hasInFlightRequests()
@@ -378,8 +398,54 @@ final class WriteQueue extends BucketQueue {
     stampNanos = nanos;
   }
 
-  private long getSubmissionNanos(WriteRequest write) {
-    return write.deadlineNanos - dispatcher.getConfig().requestTimeout().toNanos();
+  /** Fails the writes that have reached their deadlines, or have waited too long to be sent. */
+  private void failLateWrites(long nowNanos) {
+    removeLateUnsentWrites(nowNanos);
+    // A write that fails behind the head keeps its sequence, and is resent with a timeout of 0.
+    for (long sequence = headSequence; sequence < unsentSequence; sequence++) {
+      WriteRequest write = getWrite(sequence);
+      if (write.isExpired(nowNanos)) {
+        write.abandon(getTimeoutException(write, nowNanos));
+      } else if (!hasUnorderedDeadlines) {
+        break;
+      }
+    }
+    if (!isEmpty() && getWrite(headSequence).completed) {
+      removeCompletedWrites();
+      requestSend();
+    }
+  }
+
+  /** The writes that remain take the free sequences, so that the session has no gap. */
+  private void removeLateUnsentWrites(long nowNanos) {
+    if (unsentSequence == tailSequence
+        || !(hasUnorderedDeadlines || isTooLateToSend(getWrite(unsentSequence), nowNanos))) {
+      return;
+    }
+    long endSequence = tailSequence;
+    tailSequence = unsentSequence;
+    for (long sequence = unsentSequence; sequence < endSequence; sequence++) {
+      WriteRequest write = getWrite(sequence);
+      writes[getIndex(sequence)] = null;
+      if (isTooLateToSend(write, nowNanos)) {
+        write.abandon(getTimeoutException(write, nowNanos));
+        dispatcher.release(write);
+      } else {
+        write.detachFromBatch();
+        writes[getIndex(tailSequence++)] = write;
+      }
+    }
+    detachedSequence = Math.min(detachedSequence, tailSequence);
+  }
+
+  /**
+   * A request batch has the deadline of its first write, so that must be about the same for all. A
+   * write that has failed must not borrow a later one.
+   */
+  private static boolean canShareDeadline(WriteRequest first, WriteRequest write) {
+    long differenceNanos = write.deadlineNanos - first.deadlineNanos;
+    return Math.abs(differenceNanos) <= first.getReserveNanos() / 8
+        && write.completed == first.completed;
   }
 
   /** Moves the writes that cannot have applied to a new session, and gives up the others. */
@@ -407,6 +473,7 @@ final class WriteQueue extends BucketQueue {
       sessionId = dispatcher.getLoop().getRandom().nextLong();
     }
     headSequence = tailSequence;
+    unsentSequence = tailSequence;
     movable.forEach(this::add);
     backOff(expiry.getMessage());
   }
@@ -427,6 +494,7 @@ final class WriteQueue extends BucketQueue {
       writes[getIndex(headSequence++)] = null;
       dispatcher.release(write);
     }
+    unsentSequence = Math.max(unsentSequence, headSequence);
   }
 
   private long getTag() {

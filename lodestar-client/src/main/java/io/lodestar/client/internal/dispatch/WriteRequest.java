@@ -125,6 +125,12 @@ public final class WriteRequest extends Request {
     }
   }
 
+  /** Fails a write whose logged result says that no transmission of it applies. */
+  void completeWithoutEffect(LodestarException failure) {
+    completed = true;
+    fail(failure);
+  }
+
   /** Gives up, with {@code failure} only if the write certainly had no effect. */
   void abandon(LodestarException failure) {
     if (!completed) {

@@ -38,6 +38,7 @@ public final class TableContext {
   private long metadataVersion;
 
   private TableInfo routedInfo;
+  private int[] bufferedBytesByQueue = {};
 
   TableContext(ClientContext client, TableRouting routing) {
     this.client = client;
@@ -52,6 +53,17 @@ public final class TableContext {
 
   public ClientContext getClient() {
     return client;
+  }
+
+  /**
+   * Returns two counters per bucket, for the part of the client's buffer that its writes and its
+   * lookups hold. The caller must hold the lock of that buffer, on any thread.
+   */
+  public int[] getBufferedBytesByQueue() {
+    if (bufferedBytesByQueue.length == 0) {
+      bufferedBytesByQueue = new int[2 * getInfo().bucketCount()];
+    }
+    return bufferedBytesByQueue;
   }
 
   public @Nullable MemoryGate getColdReadGate() {

@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  *      OPEN_SESSION  long id, varlong firstSequence, varlong firstSequence - confirmedSequence;
  *               a SESSION that an earlier entry has opened
  *      RESULT   byte status, varint offset - baseOffset (APPLIED) or string (REJECTED);
- *               with OPERATION_FLAG in the status, varint operation number;
+ *               with OPERATION_FLAG added to an unmet condition, varint operation number;
  *               the result of the next sequence of the preceding SESSION
  *      EXPIRY   long id
  *      KEY_RESULT  long stamp, {@code KeyResult}; an idempotency key whose write is not evaluated

@@ -8,14 +8,19 @@ public final class ResultRecords {
   private ResultRecords() {}
 
   public static WriteStatus decodeStatus(int code) {
-    return WriteStatus.fromCode(code & ~Entries.OPERATION_FLAG);
+    return WriteStatus.fromCode(namesOperation(code) ? code - Entries.OPERATION_FLAG : code);
+  }
+
+  /** The flag alone is the code of {@link WriteStatus#EXPIRED}. */
+  public static boolean namesOperation(int code) {
+    return code > Entries.OPERATION_FLAG;
   }
 
   /**
    * A failed batch has no offset, so its result stores the number of the failed operation there.
    */
   public static long readOffset(int code, ByteReader input, long baseOffset) {
-    if ((code & Entries.OPERATION_FLAG) != 0) {
+    if (namesOperation(code)) {
       return input.readVarLong();
     }
     return decodeStatus(code) == WriteStatus.APPLIED ? baseOffset + input.readVarLong() : 0;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed state of one client's session: the results that the client has not confirmed. */
 public final class Session {
-  private static final int STATUS_BITS = 2;
+  private static final int STATUS_BITS = 3;
   private static final int INLINE_CAPACITY = 4;
 
   /** A slot of the ring, and its part of the stored states. */

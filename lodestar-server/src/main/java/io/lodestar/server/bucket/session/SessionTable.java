@@ -459,7 +459,7 @@ public final class SessionTable implements BucketStateModule {
       } else {
         int code = input.readByte();
         WriteStatus status = ResultRecords.decodeStatus(code);
-        if (status == WriteStatus.APPLIED || (code & Entries.OPERATION_FLAG) != 0) {
+        if (status == WriteStatus.APPLIED || ResultRecords.namesOperation(code)) {
           input.readVarLong();
         } else if (status == WriteStatus.REJECTED) {
           break;

@@ -17,6 +17,7 @@ import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.check.VersionedItem;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.check.WriteRecord.Outcome;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordingClient {
   private final Simulation simulation;
   private final SimulatedClient client;
-  private final Table table;
+  private Table table;
   private final ClientHistory history;
   private int pendingCount;
 
@@ -48,6 +49,11 @@ public final class RecordingClient {
 
   public Table getTable() {
     return table;
+  }
+
+  /** Gives the later requests {@code timeout}, which is at most that of the client. */
+  public void setRequestTimeout(Duration timeout) {
+    table = table.withRequestTimeout(timeout);
   }
 
   /** Returns the number of writes and lookups that have not completed. */

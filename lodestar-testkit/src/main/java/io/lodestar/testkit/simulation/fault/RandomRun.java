@@ -77,6 +77,7 @@ public final class RandomRun {
     boolean blocksMerges = seed >= 100 && seed % 100 >= 29 && seed % 100 <= 31;
     boolean stallsConnections = seed >= 100 && seed % 100 >= 18 && seed % 100 <= 23;
     boolean pausesClients = seed >= 100 && seed % 100 >= 26 && seed % 100 <= 28;
+    boolean sendsBursts = seed >= 20_000_000 && seed % 3 == 0;
     boolean cutsLinks = seed % 100 >= 64 && seed % 100 <= 71;
     boolean replacesVoters = seed >= 100 && seed % 100 >= 4 && seed % 100 <= 11;
     boolean losesMajority =
@@ -184,6 +185,8 @@ public final class RandomRun {
         new CutLinks(cluster, workload).run(shape);
       }
       var load = new RandomLoad(simulation, workload, shape);
+      Optional<Bursts> bursts =
+          sendsBursts ? Optional.of(new Bursts(simulation, workload)) : Optional.empty();
       Optional<ClockFaults> clocks =
           shiftsClocks ? Optional.of(new ClockFaults(cluster, workload, kinds)) : Optional.empty();
       faults =
@@ -200,6 +203,7 @@ public final class RandomRun {
       faults.stop();
       simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
       load.stop();
+      bursts.ifPresent(Bursts::stop);
       clocks.ifPresent(ClockFaults::stopAndVerify);
       workload.verify();
       if (nameReuse.isPresent()) {

@@ -64,7 +64,7 @@ class AdmissionScenarioTest {
   private byte[] recordTransmissions(String sourceHost, String targetHost, byte[] frame) {
     var input = new ByteReader(frame, 1, frame.length - 1);
     while (frame[0] == FrameType.WRITE && input.hasRemaining()) {
-      WriteRequestBatch batch = WriteRequestBatch.read(input, Caller.UNRESTRICTED);
+      WriteRequestBatch batch = WriteRequestBatch.read(input, Caller.UNRESTRICTED, 0);
       for (long sequence = batch.firstSequence(); sequence < batch.getEndSequence(); sequence++) {
         boolean isFirst =
             transmissions.add(new Transmission(targetHost, batch.sessionId(), sequence));

@@ -46,6 +46,13 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithBurstsOfShortTimeoutsKeepThePromises() {
+    LongStream.of(20_000_001, 20_000_013, 20_000_016, 20_000_025)
+        .parallel()
+        .forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedsWithCutLinksKeepThePromises() {
     LongStream.range(64, 72).parallel().forEach(RandomRunTest::runSeed);
   }
