@@ -9,7 +9,7 @@ import io.lodestar.client.internal.dispatch.WriteBatch;
 import io.lodestar.client.internal.dispatch.WriteRequest;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.protocol.KeyIds;
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
@@ -86,11 +86,11 @@ public final class RequestBuffer {
       ByteWriter operation, String idempotencyKey, WriteCallback callback) {
     add(
         new WriteRequest(
-            table, operation.toByteArray(), KeyIds.ofOwnKey(idempotencyKey), callback));
+            table, operation.toByteArray(), KeyIdentity.ofOwnKey(idempotencyKey), callback));
   }
 
   public void addIdempotentWrite(byte[] operation, String idempotencyKey, WriteCallback callback) {
-    add(new WriteRequest(table, operation.clone(), KeyIds.ofOwnKey(idempotencyKey), callback));
+    add(new WriteRequest(table, operation.clone(), KeyIdentity.ofOwnKey(idempotencyKey), callback));
   }
 
   /**
@@ -98,15 +98,13 @@ public final class RequestBuffer {
    * that caller's keys.
    */
   public void addForwardedWrite(
-      byte[] operation, ForwardedCall call, String idempotencyKey, WriteCallback callback) {
-    var write =
+      byte[] operation, String callerName, String idempotencyKey, WriteCallback callback) {
+    add(
         new WriteRequest(
             table,
             operation.clone(),
-            KeyIds.ofForwardedKey(call.callerName(), idempotencyKey),
-            callback);
-    write.setForwardedCall(call);
-    add(write);
+            KeyIdentity.ofForwardedKey(callerName, idempotencyKey),
+            callback));
   }
 
   public void addLookup(RowBuilder key, LookupCallback callback) {

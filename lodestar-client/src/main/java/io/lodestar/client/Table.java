@@ -16,7 +16,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.protocol.KeyIds;
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.core.schema.Schema;
@@ -136,10 +136,11 @@ public final class Table {
   }
 
   /**
-   * Applies a write at most once per bucket and key, whichever client or process repeats it. A
-   * repetition gets the original result, until the key has been unused for the server's session
-   * timeout. It gets an {@link OutcomeUnknownException} if the result may have been lost with a
-   * node. A different write with that key is rejected. Such a write is not ordered with this
+   * Applies a write at most once per bucket and key, whichever client or process repeats it. The
+   * key is a UUIDv7 or {@code TIME/NAME}; see {@link IdempotencyKeys}. A repetition gets the
+   * original result for the server's session timeout after the key's time. Later, or if the result
+   * may have been lost with a node, it may get an {@link OutcomeUnknownException} instead, without
+   * effect. A different write with that key is rejected. Such a write is not ordered with this
    * client's other incomplete writes.
    */
   public CompletableFuture<WriteResult> writeAsync(Write write, String idempotencyKey) {
@@ -280,7 +281,7 @@ public final class Table {
             new WriteRequest(
                 context,
                 write.encode(schema),
-                idempotencyKey == null ? null : KeyIds.ofOwnKey(idempotencyKey),
+                idempotencyKey == null ? null : KeyIdentity.ofOwnKey(idempotencyKey),
                 new FutureCallbacks.ForWrite(future)));
   }
 

@@ -175,9 +175,10 @@ class RetryTest {
   @Test
   void idempotencyKeyAppliesOnceAcrossClients() {
     Write write = Write.upsert(Row.of("id", 5));
-    WriteResult first = await(table.writeAsync(write, "order-5"));
-    assertThat(await(openTable(CONFIG).writeAsync(write, "order-5"))).isEqualTo(first);
-    assertThat(await(table.writeAsync(write, "order-6"))).isNotEqualTo(first);
+    WriteResult first = await(table.writeAsync(write, "1800000000000/order-5"));
+    assertThat(await(openTable(CONFIG).writeAsync(write, "1800000000000/order-5")))
+        .isEqualTo(first);
+    assertThat(await(table.writeAsync(write, "1800000000000/order-6"))).isNotEqualTo(first);
     assertThat(cluster.appliedIds).containsExactly(5L, 5L);
   }
 

@@ -70,8 +70,11 @@ public interface RaftContext {
   /** Returns a snapshot from the log start to the applied index, or null for the log start's. */
   @Nullable Snapshot createSnapshot();
 
-  /** Returns the snapshot {@code stored} at the log start, with all that it leaves on this disk. */
-  default byte[] exportSnapshot(byte[] stored) {
+  /**
+   * Returns the snapshot {@code stored} at the log start, with all that it leaves on this disk, or
+   * null while that is being read. The follower then asks again.
+   */
+  default byte @Nullable [] exportSnapshot(byte[] stored) {
     return stored;
   }
 

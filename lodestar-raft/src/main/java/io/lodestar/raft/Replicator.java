@@ -111,8 +111,10 @@ final class Replicator {
     if (previousIndex >= state.log.getStartIndex()) {
       follower.startProbe(previousIndex);
       state.flushNeeded = true;
-    } else if (state.context.canSendEntries(follower.nodeId)) {
-      LogStart start = createLogStart();
+      return;
+    }
+    LogStart start = state.context.canSendEntries(follower.nodeId) ? createLogStart() : null;
+    if (start != null) {
       state.send(follower.nodeId, new InstallSnapshot(state.term, start));
       follower.startProbe(start.snapshot().index());
       follower.probeDue = false;
@@ -264,13 +266,17 @@ final class Replicator {
     }
   }
 
-  private LogStart createLogStart() {
+  private @Nullable LogStart createLogStart() {
     Snapshot snapshot = state.snapshotPending ? null : state.context.createSnapshot();
     if (snapshot == null || snapshot.index() > state.commitIndex) {
       LogStart stored = state.log.getStart();
       byte[] payload = state.context.exportSnapshot(stored.snapshot().payload());
-      return new LogStart(
-          stored.term(), stored.configuration(), new Snapshot(stored.snapshot().index(), payload));
+      return payload == null
+          ? null
+          : new LogStart(
+              stored.term(),
+              stored.configuration(),
+              new Snapshot(stored.snapshot().index(), payload));
     }
     long index = snapshot.index();
     checkState(

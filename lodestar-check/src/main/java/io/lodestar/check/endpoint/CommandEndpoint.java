@@ -1,6 +1,5 @@
 package io.lodestar.check.endpoint;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -29,7 +28,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The command line, SQL included. It has no idempotency keys. */
+/** The command line, SQL included. */
 public final class CommandEndpoint implements Endpoint {
   private final String servers;
   private final String tableName;
@@ -111,9 +110,8 @@ public final class CommandEndpoint implements Endpoint {
   @Override
   public CompletableFuture<Outcome> submitWrite(
       long writeId, List<Operation> operations, @Nullable String idempotencyKey) {
-    checkArgument(idempotencyKey == null, "the command line takes no idempotency key");
     return writes
-        .submitLine(formats.formatWrite(writeId, operations))
+        .submitLine(formats.formatKeyedWrite(writeId, operations, idempotencyKey))
         .thenApply(TextFormats::parseOutcome);
   }
 

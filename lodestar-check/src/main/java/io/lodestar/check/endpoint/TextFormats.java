@@ -62,14 +62,21 @@ public final class TextFormats {
   }
 
   String formatWrite(long writeId, List<Operation> operations) {
+    return formatKeyedWrite(writeId, operations, null);
+  }
+
+  /** Formats a line of {@code lodestar write}. */
+  String formatKeyedWrite(
+      long writeId, List<Operation> operations, @Nullable String idempotencyKey) {
     List<ObjectNode> nodes =
         operations.stream().map(operation -> formatOperation(writeId, operation)).toList();
-    if (nodes.size() == 1) {
-      return nodes.getFirst().toString();
+    ObjectNode write = nodes.getFirst();
+    if (nodes.size() > 1) {
+      write = MAPPER.createObjectNode().put("op", "batch");
+      write.putArray("ops").addAll(nodes);
     }
-    ObjectNode batch = MAPPER.createObjectNode().put("op", "batch");
-    batch.putArray("ops").addAll(nodes);
-    return batch.toString();
+    return (idempotencyKey == null ? write : write.put("idempotency_key", idempotencyKey))
+        .toString();
   }
 
   /** Returns the parameters of a scan, under their names in the HTTP API. */

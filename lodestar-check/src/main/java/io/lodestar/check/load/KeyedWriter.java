@@ -2,17 +2,18 @@ package io.lodestar.check.load;
 
 import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.event.Operation;
+import io.lodestar.client.IdempotencyKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
-/** Repeats writes under their idempotency keys, at once and up to about half a minute later. */
+/** Repeats writes under their idempotency keys, at once and up to 200 writes later. */
 final class KeyedWriter {
   private static final int REMEMBERED_WRITE_COUNT = 200;
 
-  private record KeyedWrite(long writeId, List<Operation> operations) {}
+  private record KeyedWrite(long writeId, List<Operation> operations, String key) {}
 
   private final RecordingClient client;
   private final RequestGenerator generator;
@@ -30,7 +31,8 @@ final class KeyedWriter {
     if (recentWrites.size() == REMEMBERED_WRITE_COUNT) {
       recentWrites.removeFirst();
     }
-    recentWrites.add(new KeyedWrite(client.allocateId(), generator.drawWrite()));
+    recentWrites.add(
+        new KeyedWrite(client.allocateId(), generator.drawWrite(), IdempotencyKeys.generateKey()));
     KeyedWrite earlier = recentWrites.get(ThreadLocalRandom.current().nextInt(recentWrites.size()));
     Stream.of(recentWrites.getLast(), earlier)
         .flatMap(
@@ -39,7 +41,7 @@ final class KeyedWriter {
                     .map(
                         endpoint ->
                             client.submitWrite(
-                                endpoint, write.writeId(), write.operations(), true)))
+                                endpoint, write.writeId(), write.operations(), write.key())))
         .toList()
         .forEach(CompletableFuture::join);
   }

@@ -144,6 +144,10 @@ public final class Recorder implements AutoCloseable {
           100,
           new KeyedWriter(client, generator, List.of(http, http))::submitWrites);
     }
+    startLoop(
+        "cli keyed write",
+        500,
+        new KeyedWriter(client, generator, List.of(command, http))::submitWrites);
     for (Endpoint endpoint : List.of(longTimeoutClient, http)) {
       var follower = new ResumingReader(client, endpoint, BUCKET_COUNT);
       followers.add(follower);
@@ -254,7 +258,7 @@ public final class Recorder implements AutoCloseable {
     startPipeline(
         rate,
         maxPendingCount,
-        () -> client.submitWrite(endpoint, client.allocateId(), generator.drawWrite(), false));
+        () -> client.submitWrite(endpoint, client.allocateId(), generator.drawWrite(), null));
     startPipeline(rate, maxPendingCount, () -> client.submitLookup(endpoint, generator.drawKey()));
   }
 
@@ -365,7 +369,7 @@ public final class Recorder implements AutoCloseable {
             .map(
                 operation ->
                     client.submitWrite(
-                        longTimeoutClient, client.allocateId(), List.of(operation), false))
+                        longTimeoutClient, client.allocateId(), List.of(operation), null))
             .toList();
     if (!writes.stream().map(CompletableFuture::join).toList().stream()
         .allMatch(Outcome::isEvaluated)) {

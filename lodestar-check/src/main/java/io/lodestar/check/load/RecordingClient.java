@@ -61,10 +61,13 @@ final class RecordingClient {
 
   /** The future completes normally, after the attempt is logged. */
   CompletableFuture<Outcome> submitWrite(
-      Endpoint endpoint, long writeId, List<Operation> operations, boolean keyed) {
+      Endpoint endpoint,
+      long writeId,
+      List<Operation> operations,
+      @Nullable String idempotencyKey) {
     long startNanos = log.getNanos();
     return endpoint
-        .submitWrite(writeId, operations, keyed ? "write-" + writeId : null)
+        .submitWrite(writeId, operations, idempotencyKey)
         .exceptionally(
             failure -> {
               logFailure(endpoint.getName() + " write", failure);
@@ -79,7 +82,7 @@ final class RecordingClient {
                       log.getNanos(),
                       writeId,
                       operations,
-                      endpoint.isOrdered() && !keyed,
+                      endpoint.isOrdered() && idempotencyKey == null,
                       outcome));
               if (outcome.status() == Outcome.Status.APPLIED) {
                 generator.setKnownVersion(operations.getFirst().key(), outcome.offset());

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       TableCommand.ListTables.class,
       TableCommand.Describe.class,
       BucketsCommand.class,
+      KeyHorizonCommand.class,
       AddColumnCommand.class,
       SetOptionsCommand.class,
       RestoreTableCommand.class,

@@ -32,7 +32,9 @@ import picocli.CommandLine.Parameters;
       "  {\"op\": \"update\", \"key\": {\"sku\": \"milk\"}, \"set\": {...}, \"add\": {...}}",
       "  {\"op\": \"delete\", \"key\": {\"sku\": \"milk\"}}",
       "  {\"op\": \"batch\", \"ops\": [...]}",
-      "Conditions: \"if\": \"stock >= 2\", \"if_version\": 41, \"if_exists\": false"
+      "Conditions: \"if\": \"stock >= 2\", \"if_version\": 41, \"if_exists\": false",
+      "A line with an \"idempotency_key\" applies at most once, however often it is sent.",
+      "The key is a UUIDv7, or TIME/NAME such as \"2027-01-10T08:30:00Z/order-1041\"."
     })
 public final class WriteCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", description = "The table.")
@@ -57,6 +59,8 @@ public final class WriteCommand implements Callable<Integer> {
   }
 
   private static final class WriteHandler implements RequestPipeline.Handler {
+    private final WriteSequencer sequencer = new WriteSequencer();
+
     @Override
     public void addRequest(
         JsonRequestParser parser,
@@ -65,7 +69,16 @@ public final class WriteCommand implements Callable<Integer> {
         int length,
         RequestBuffer buffer,
         CompletableFuture<@Nullable Object[]> result) {
-      buffer.addWrite(parser.parseOperation(json, offset, length), new ResultCallback(result));
+      JsonRequestParser.KeyedOperation parsed = parser.parseKeyedOperation(json, offset, length);
+      if (parsed.idempotencyKey() == null) {
+        sequencer.awaitUnkeyedTurn(buffer);
+        buffer.addWrite(parsed.operation(), new ResultCallback(result));
+      } else {
+        byte[] write = parsed.operation().toByteArray();
+        sequencer.awaitKeyedTurn(buffer, parser.getSchema(), write);
+        buffer.addIdempotentWrite(write, parsed.idempotencyKey(), new ResultCallback(result));
+      }
+      sequencer.recordWrite(result);
     }
 
     @Override

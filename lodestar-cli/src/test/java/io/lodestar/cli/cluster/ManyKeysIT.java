@@ -9,6 +9,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.launcher.ProcessCluster;
+import io.lodestar.testkit.TimedKeys;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ class ManyKeysIT {
   private static final Write INCREMENT =
       Write.update(Row.of("id", 1L), Field.ofInt("generation").addValue(1));
 
+  private final TimedKeys keys = new TimedKeys();
   @TempDir Path directory;
 
   @Test
@@ -44,11 +46,11 @@ class ManyKeysIT {
     }
   }
 
-  private static List<WriteResult> writeAllKeys(Table table) {
+  private List<WriteResult> writeAllKeys(Table table) {
     List<WriteResult> results = new ArrayList<>();
     while (results.size() < KEY_COUNT) {
       IntStream.range(results.size(), results.size() + BATCH_SIZE)
-          .mapToObj(key -> table.writeAsync(INCREMENT, "key-" + key))
+          .mapToObj(key -> table.writeAsync(INCREMENT, keys.getKey("key-" + key)))
           .toList()
           .forEach(future -> results.add(future.join()));
     }

@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Field;
+import io.lodestar.client.IdempotencyKeys;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.launcher.ProcessCluster;
+import io.lodestar.testkit.TimedKeys;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -30,6 +33,7 @@ class RebootIT {
   private static final Write INCREMENT =
       Write.update(ROW_KEY, Field.ofInt("generation").addValue(1));
 
+  private final TimedKeys keys = new TimedKeys();
   @TempDir Path directory;
   private ClusterFixture cluster;
   private Table table;
@@ -74,7 +78,7 @@ class RebootIT {
     // The proven majority shows that this epoch lacks no key.
     cluster.client.getAdmin().removeLostNode(3);
     assertOriginalResults();
-    assertThat(table.write(INCREMENT, "new").isApplied()).isTrue();
+    assertThat(table.write(INCREMENT, keys.getKey("new")).isApplied()).isTrue();
 
     cluster.processes.killNode(2);
     cluster.processes.wipeDisk(2);
@@ -88,11 +92,20 @@ class RebootIT {
   void declaredLossKeepsKnownKeysAndReportsOthersAsUnknown() {
     cluster.client.getAdmin().removeLostNode(3);
 
-    assertThatThrownBy(() -> table.write(INCREMENT, "new"))
+    assertThatThrownBy(() -> table.write(INCREMENT, keys.getKey("new")))
         .isInstanceOf(OutcomeUnknownException.class)
         .hasMessageContaining("declared lost");
     assertThat(postIncrement("new")).startsWith("504 ").contains("declared lost");
     assertOriginalResults();
+
+    assertThat(cluster.runCommand("table", "key-horizon", "stock", "--reset").exitCode()).isZero();
+    // The key's time is later than the reset's even if this clock is slightly behind the cluster's.
+    assertThat(
+            table
+                .write(INCREMENT, IdempotencyKeys.formatKey(Instant.now().plusSeconds(1), "later"))
+                .isApplied())
+        .isTrue();
+    assertThat(postIncrement("new")).startsWith("504 ");
   }
 
   private void assertOriginalResults() {
@@ -105,7 +118,7 @@ class RebootIT {
   private List<WriteResult> writeAllKeys() {
     var results =
         IntStream.range(0, KEY_COUNT)
-            .mapToObj(key -> table.writeAsync(INCREMENT, "key-" + key))
+            .mapToObj(key -> table.writeAsync(INCREMENT, keys.getKey("key-" + key)))
             .toList();
     return results.stream().map(CompletableFuture::join).toList();
   }
@@ -118,7 +131,7 @@ class RebootIT {
                     "http://"
                         + cluster.processes.getNode(1).getHttpAddress()
                         + "/v1/tables/stock/write"))
-            .header("Idempotency-Key", key)
+            .header("Idempotency-Key", keys.getKey(key))
             .POST(
                 HttpRequest.BodyPublishers.ofString(
                     "{\"op\":\"update\",\"key\":{\"id\":1},\"add\":{\"generation\":1}}"))

@@ -24,6 +24,7 @@ import java.io.PipedOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,6 +115,34 @@ class DataCommandsIT {
     List<String> keyRows = List.of("{" + low + "}", "{" + high + "}");
     checkRoundTrip("as_values", valueRows, List.of("{`id`:1}", "{`id`:2}", "{`id`:3}"));
     checkRoundTrip("as_keys", keyRows, keyRows);
+  }
+
+  @Test
+  void linesWithIdempotencyKeysApplyOnceAndInOrder() {
+    createTable("keyed", ITEM_COLUMNS, "sku", 1);
+    Instant now = Instant.now();
+    String[] lines =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    "{`op`:`upsert`,`row`:{`sku`:`milk`,`price`:%d},`idempotency_key`:`%s/%d`}"
+                        .formatted(index, now, index))
+            .toArray(String[]::new);
+
+    CliRun first = write("keyed", lines).expectExitCode(0);
+    assertThat(first.getField("offset"))
+        .map(String::valueOf)
+        .isEqualTo(IntStream.range(0, 20).mapToObj(String::valueOf).toList());
+    assertThat(write("keyed", lines).expectExitCode(0).out()).isEqualTo(first.out());
+    assertThat(
+            write("keyed", "{`op`:`delete`,`key`:{`sku`:`milk`},`idempotency_key`:`order-1`}")
+                .expectExitCode(2)
+                .err())
+        .contains("UUIDv7");
+    assertThat(write("keyed", "{`op`:`batch`,`ops`:[" + lines[0] + "]}").expectExitCode(2).err())
+        .contains("no field 'idempotency_key'");
+    assertThat(run("", "table", "key-horizon", "keyed").expectExitCode(0).out())
+        .contains(quote("`horizon`:null"));
   }
 
   @Test

@@ -22,6 +22,7 @@ import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.Ports;
 import io.lodestar.launcher.ProcessCluster;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.testkit.TimedKeys;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The HTTP API and the examples, against three server processes. Backticks stand for quotes. */
 @Timeout(180)
 class HttpApiIT {
+  private static final TimedKeys KEYS = new TimedKeys();
   private static final String INCREMENT = "{`op`:`update`,`key`:{`id`:1},`add`:{`n`:1}}";
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -198,11 +200,14 @@ class HttpApiIT {
     assertThat(results.at("/results/1/error").asText()).contains("overflow");
 
     String keyed = List.of(INCREMENT, delete).toString();
-    assertThat(getJson(post(1, "many/multi-write", keyed).header("Idempotency-Key", "k")))
-        .isEqualTo(getJson(post(2, "many/multi-write", keyed).header("Idempotency-Key", "k")));
+    assertThat(
+            getJson(post(1, "many/multi-write", keyed).header("Idempotency-Key", KEYS.getKey("k"))))
+        .isEqualTo(
+            getJson(
+                post(2, "many/multi-write", keyed).header("Idempotency-Key", KEYS.getKey("k"))));
     assertError(
         post(1, "many/multi-write", List.of(INCREMENT, INCREMENT).toString())
-            .header("Idempotency-Key", "l"),
+            .header("Idempotency-Key", KEYS.getKey("l")),
         400,
         "writes[0] and writes[1] have the same primary key");
     assertError(
@@ -239,7 +244,8 @@ class HttpApiIT {
 
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       JsonNode result =
-          getJson(post(nodeId, "batches/write", guarded).header("Idempotency-Key", "k"));
+          getJson(
+              post(nodeId, "batches/write", guarded).header("Idempotency-Key", KEYS.getKey("k")));
       assertThat(result.get("status") + " " + result.get("failed_op"))
           .isEqualTo("\"condition_failed\" 1");
     }
@@ -336,7 +342,7 @@ class HttpApiIT {
                 i ->
                     HTTP.sendAsync(
                         post(1 + i % 3, "once/write", INCREMENT)
-                            .header("Idempotency-Key", "a")
+                            .header("Idempotency-Key", KEYS.getKey("a"))
                             .build(),
                         HttpResponse.BodyHandlers.ofString()))
             .toList();
@@ -345,7 +351,7 @@ class HttpApiIT {
             response ->
                 assertThat(parse(response.join().body()).get("offset").toString()).isEqualTo("0"));
     assertThat(
-            getJson(post(1, "once/write", INCREMENT).header("Idempotency-Key", "b"))
+            getJson(post(1, "once/write", INCREMENT).header("Idempotency-Key", KEYS.getKey("b")))
                 .get("offset")
                 .asInt())
         .isEqualTo(1);
@@ -360,7 +366,7 @@ class HttpApiIT {
       assertThat(
               getJson(
                       post(leaderId % 3 + 1, "once/write", INCREMENT)
-                          .header("Idempotency-Key", "a"))
+                          .header("Idempotency-Key", KEYS.getKey("a")))
                   .get("offset")
                   .toString())
           .isEqualTo("0");
@@ -374,17 +380,19 @@ class HttpApiIT {
   void idempotencyKeyOfAnotherWriteIsRefusedButRepetitionSurvivesAddedColumn() {
     Table table = createTable("reused");
     String upsert = "{`op`:`upsert`,`row`:{`id`:1,`n`:5}}";
-    JsonNode result = getJson(post(1, "reused/write", upsert).header("Idempotency-Key", "a"));
+    JsonNode result =
+        getJson(post(1, "reused/write", upsert).header("Idempotency-Key", KEYS.getKey("a")));
     client.getAdmin().addColumn("reused", Column.parse("other BIGINT"));
     for (String different :
         List.of(upsert.replace("`n`", "`other`"), upsert.replace('5', '6'), INCREMENT)) {
       assertError(
-          post(2, "reused/write", different).header("Idempotency-Key", "a"),
+          post(2, "reused/write", different).header("Idempotency-Key", KEYS.getKey("a")),
           400,
           "already used for a different write");
     }
     String reordered = "{`row`:{`n`:5, `id`:1},`op`:`upsert`}";
-    assertThat(getJson(post(2, "reused/write", reordered).header("Idempotency-Key", "a")))
+    assertThat(
+            getJson(post(2, "reused/write", reordered).header("Idempotency-Key", KEYS.getKey("a"))))
         .isEqualTo(result);
     assertThat(table.lookupRow(Row.of("id", 1)).orElseThrow().version()).isZero();
   }

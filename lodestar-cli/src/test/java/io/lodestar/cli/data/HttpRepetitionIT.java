@@ -9,6 +9,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.ProcessCluster;
+import io.lodestar.testkit.TimedKeys;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +40,11 @@ class HttpRepetitionIT {
   private static final String PADDED_LOOKUP =
       "POST /v1/tables/items/lookup HTTP/1.1\r\nContent-Length: 40000\r\n\r\n%-40000s"
           .formatted("{\"id\":1}");
+
+  /** Its response exceeds the socket buffers, so it lasts until the test reads it. */
+  private static final String SLOW_SCAN = "GET /v1/tables/notes/scan HTTP/1.1\r\n\r\n";
+
+  private final TimedKeys keys = new TimedKeys();
 
   @TempDir Path directory;
   private ProcessCluster cluster;
@@ -102,10 +109,7 @@ class HttpRepetitionIT {
         responses.add(
             reusesConnection ? postIncrement(http, key) : postWrite("write", key, INCREMENT));
       }
-      // The first can arrive before the node has read the input that waited during the pause.
-      assertThat(responses)
-          .filteredOn(response -> response.contains("applied"))
-          .hasSizeGreaterThan(20);
+      assertThat(responses).allMatch(response -> response.contains("applied"));
     }
   }
 
@@ -122,10 +126,6 @@ class HttpRepetitionIT {
       assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
       var unused = postWrite("write", "expiring", INCREMENT);
       pauseBeyondKeyRetention();
-      // These requests give the gateway time to find the socket empty.
-      for (int index = 0; index < 30; index++) {
-        unused = postWrite("write", "other" + index, INCREMENT);
-      }
 
       sendRequest(socket, "write", "new", INCREMENT);
 
@@ -138,21 +138,10 @@ class HttpRepetitionIT {
   @ValueSource(ints = {2, 50})
   void repetitionBehindSlowRequestDoesNotApplyTwice(int lookupCount) throws Exception {
     startCluster(1, "1s");
-    try (Lodestar client = connectClient()) {
-      var table =
-          client.createTable(
-              TableSpec.of("notes", Schema.parse("id INT, note STRING", "id"))
-                  .withBucketCount(1)
-                  .withReplicaCount(1));
-      for (int id = 0; id < 40; id++) {
-        table.upsertRow(Row.of("id", id).withValue("note", "x".repeat(500_000)));
-      }
-    }
+    createLargeTable();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor();
         Socket socket = connectToNode(1)) {
-      // The scan's response exceeds the socket buffers, so it lasts until the test reads it.
-      String requests =
-          "GET /v1/tables/notes/scan HTTP/1.1\r\n\r\n" + PADDED_LOOKUP.repeat(lookupCount);
+      String requests = SLOW_SCAN + PADDED_LOOKUP.repeat(lookupCount);
       assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
       Future<?> transmission =
           executor.submit(
@@ -167,6 +156,33 @@ class HttpRepetitionIT {
       transmission.get();
       assertThat(responses.substring(responses.lastIndexOf("HTTP/1.1")))
           .containsPattern("HTTP/1.1 504|\"offset\":0");
+    }
+  }
+
+  @Test
+  void newKeyBehindSlowRequestApplies() throws Exception {
+    startCluster(1, "1s");
+    createLargeTable();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+        Socket socket = connectToNode(1)) {
+      assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      var hasExpired = new CountDownLatch(1);
+      Future<?> transmission =
+          executor.submit(
+              () -> {
+                socket
+                    .getOutputStream()
+                    .write((SLOW_SCAN + PADDED_LOOKUP.repeat(2)).getBytes(UTF_8));
+                hasExpired.await();
+                sendRequest(socket, "write", "new", INCREMENT);
+                return null;
+              });
+      waitForKeyExpiry();
+      hasExpired.countDown();
+
+      String responses = readResponse(socket);
+      transmission.get();
+      assertThat(responses.substring(responses.lastIndexOf("HTTP/1.1"))).contains("\"offset\":2");
     }
   }
 
@@ -197,22 +213,26 @@ class HttpRepetitionIT {
   }
 
   @Test
-  void timestampWithNanosecondsIsRejectedUnlessItRepeatsTruncatedWrite() throws Exception {
+  void keyWithoutTimeGetsStatus400AndWritesNothing() throws Exception {
     startCluster(1, "10m");
-    String write =
-        "{\"op\":\"update\",\"key\":{\"id\":2},\"set\":{\"created\":\"2026-01-01T00:00:00.123456789Z\"}}";
-    checkTruncatedRepetition("write", write, 0);
-    checkTruncatedRepetition("multi-write", "[" + write + "," + INCREMENT + "]", 2);
+
+    assertThat(postWrite("write", "untimed", INCREMENT)).contains("HTTP/1.1 400", "UUIDv7");
+    assertThat(postWrite("multi-write", "untimed", "[" + INCREMENT + "]"))
+        .contains("HTTP/1.1 400", "UUIDv7");
+    assertThat(postWrite("multi-write", "key", "[" + INCREMENT + "]")).contains("\"offset\":0");
   }
 
-  private void checkTruncatedRepetition(String action, String body, int lastOffset)
-      throws IOException {
-    String expectedOffset = "\"offset\":" + lastOffset;
-    assertThat(postWrite(action, "key", body))
-        .contains("HTTP/1.1 400", "more precise than microseconds");
-    // Release 0.2.0 truncated the timestamp to microseconds.
-    assertThat(postWrite(action, "key", body.replace("789Z", "Z"))).contains(expectedOffset);
-    assertThat(postWrite(action, "key", body)).contains(expectedOffset).doesNotContain("error");
+  private void createLargeTable() {
+    try (Lodestar client = connectClient()) {
+      var table =
+          client.createTable(
+              TableSpec.of("notes", Schema.parse("id INT, note STRING", "id"))
+                  .withBucketCount(1)
+                  .withReplicaCount(1));
+      for (int id = 0; id < 40; id++) {
+        table.upsertRow(Row.of("id", id).withValue("note", "x".repeat(500_000)));
+      }
+    }
   }
 
   private void startCluster(int nodeCount, String sessionTimeout) {
@@ -236,9 +256,9 @@ class HttpRepetitionIT {
   /** Requires that the table has one change. */
   private void waitForKeyExpiry() throws IOException, InterruptedException {
     String otherIncrement = INCREMENT.replace("\"id\":1", "\"id\":2");
-    // A later key shows the expiry. Each poll renews it, so the interval exceeds its retention.
+    // A later key shows the expiry.
     while (postWrite("write", "later", otherIncrement).contains("\"offset\":1")) {
-      Thread.sleep(Duration.ofSeconds(6));
+      Thread.sleep(Duration.ofMillis(200));
     }
   }
 
@@ -270,21 +290,25 @@ class HttpRepetitionIT {
         URI.create("http://" + cluster.getNode(1).getHttpAddress() + "/v1/tables/items/write");
     HttpRequest request =
         HttpRequest.newBuilder(uri)
-            .header("Idempotency-Key", key)
+            .header("Idempotency-Key", keys.getKey(key))
             .POST(HttpRequest.BodyPublishers.ofString(INCREMENT))
             .build();
     return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 
-  private static void sendRequest(Socket socket, String action, String key, String body)
+  private void sendRequest(Socket socket, String action, String key, String body)
       throws IOException {
     socket.getOutputStream().write(formatRequest(action, key, body, "close"));
   }
 
-  private static byte[] formatRequest(
-      String action, String key, String body, String connectionOption) {
+  private byte[] formatRequest(String action, String key, String body, String connectionOption) {
     return "POST /v1/tables/items/%s HTTP/1.1\r\nConnection: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
-        .formatted(action, connectionOption, key, body.length(), body)
+        .formatted(
+            action,
+            connectionOption,
+            key.startsWith("untimed") ? key : keys.getKey(key),
+            body.length(),
+            body)
         .getBytes(UTF_8);
   }
 

@@ -69,9 +69,7 @@ final class SessionOpener implements ConnectionListener, Responses.Handler {
             sessionId,
             loop.getCurrentTimeMicros(),
             WriteFingerprints.NONE,
-            /* scopedKeyId= */ 0,
-            /* ageMillis= */ 0,
-            /* sentMillis= */ 0,
+            /* isKeyScoped= */ false,
             /* confirmedSequence= */ 0,
             /* firstSequence= */ 0,
             /* count= */ 1);

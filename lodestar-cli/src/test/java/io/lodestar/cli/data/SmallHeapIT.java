@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ClientConfig;
+import io.lodestar.client.IdempotencyKeys;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -281,7 +282,10 @@ class SmallHeapIT {
     Write write = Write.upsert(createKey(0, 0));
     table.write(write);
     for (List<Integer> keys : Lists.partition(IntStream.range(1, 100_000).boxed().toList(), 1000)) {
-      assertThat(keys.stream().map(key -> table.writeAsync(write, "key-" + key)).toList())
+      assertThat(
+              keys.stream()
+                  .map(_ -> table.writeAsync(write, IdempotencyKeys.generateKey()))
+                  .toList())
           .allMatch(result -> result.join().isApplied());
     }
     try (Lodestar late =

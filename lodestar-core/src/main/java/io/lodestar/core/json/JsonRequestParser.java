@@ -13,9 +13,6 @@ import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.ComparisonParser;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
-import io.lodestar.core.row.Values;
-import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
@@ -66,7 +63,8 @@ public final class JsonRequestParser {
   private final RowBuilder increments;
   private final List<Condition> conditions = new ArrayList<>();
   private final ByteWriter output = new ByteWriter();
-  private boolean truncatesTimestamps;
+  private boolean acceptsIdempotencyKey;
+  private @Nullable String idempotencyKey;
   private String lastExpression = "";
   private List<Comparison> lastComparisons = List.of();
 
@@ -74,13 +72,6 @@ public final class JsonRequestParser {
     this.schema = schema;
     row = new RowBuilder(schema);
     increments = new RowBuilder(schema);
-  }
-
-  /** Returns a parser that truncates timestamps to microseconds, as release 0.2.0 did. */
-  public static JsonRequestParser newTruncatingParser(Schema schema) {
-    var parser = new JsonRequestParser(schema);
-    parser.truncatesTimestamps = true;
-    return parser;
   }
 
   public Schema getSchema() {
@@ -92,6 +83,20 @@ public final class JsonRequestParser {
     output.clear();
     parseDocument(json, offset, length, parser -> readOperation(parser, false));
     return output;
+  }
+
+  /** An encoded operation, in a buffer that the next call reuses, and its idempotency key. */
+  public record KeyedOperation(ByteWriter operation, @Nullable String idempotencyKey) {}
+
+  /** Like {@link #parseOperation}, but the outermost object may have an {@code idempotency_key}. */
+  public KeyedOperation parseKeyedOperation(byte[] json, int offset, int length) {
+    acceptsIdempotencyKey = true;
+    idempotencyKey = null;
+    try {
+      return new KeyedOperation(parseOperation(json, offset, length), idempotencyKey);
+    } finally {
+      acceptsIdempotencyKey = false;
+    }
   }
 
   /**
@@ -215,6 +220,10 @@ public final class JsonRequestParser {
       if (field.equals("op")) {
         kind = parser.getText();
         parser.skipChildren();
+      } else if (acceptsIdempotencyKey && !inBatch && field.equals("idempotency_key")) {
+        checkArgument(
+            parser.currentToken() == JsonToken.VALUE_STRING, "'idempotency_key' must be a string");
+        idempotencyKey = parser.getText();
       } else {
         fields.add(field);
         readField(parser, field, inBatch);
@@ -291,16 +300,8 @@ public final class JsonRequestParser {
         checkArgument(key.contains(name), "column '%s' is not in the key %s", name, key);
       }
       parser.nextToken();
-      target.set(column, readValue(parser, schema.getColumn(column)));
+      target.set(column, JsonValues.read(parser, schema.getColumn(column)));
     }
-  }
-
-  private @Nullable Object readValue(JsonParser parser, Column column) throws IOException {
-    return truncatesTimestamps
-            && column.type().kind() == DataType.Kind.TIMESTAMP
-            && parser.currentToken() == JsonToken.VALUE_STRING
-        ? Values.convert(column, Values.parseLiteral(column, parser.getText()))
-        : JsonValues.read(parser, column);
   }
 
   /** Consecutive operations usually repeat their expression. */

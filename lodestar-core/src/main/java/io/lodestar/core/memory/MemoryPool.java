@@ -44,7 +44,7 @@ public enum MemoryPool {
   LOG_INDEXES(MemoryClass.REQUESTS, 0, 25, 4, Integer.MAX_VALUE),
   /** The results that buckets keep for retries. */
   SESSIONS(MemoryClass.REQUESTS, 0, 25, 4, Integer.MAX_VALUE),
-  /** The results of idempotency keys. A leader refuses new keys while its part is full. */
+  /** The newest idempotency keys, and the filters of those on disk, which are evicted. */
   IDEMPOTENCY_KEYS(MemoryClass.REQUESTS, 0, 20, 4, Integer.MAX_VALUE),
   /** Half for the queued changes of HTTP streams, and half for their open files of history. */
   HTTP_STREAMS(MemoryClass.REQUESTS, 0, 50, 1, Integer.MAX_VALUE),

@@ -27,8 +27,7 @@ public enum Refusal {
 
   /**
    * The session table or the disk is full, or the request had no credit. Retry after a backoff. The
-   * detail may be {@link #NEW_KEY_DETAIL}, {@link #SMALL_WINDOW_DETAIL} or {@link
-   * #PROPORTIONAL_WINDOW_DETAIL}.
+   * detail may be {@link #SMALL_WINDOW_DETAIL} or {@link #PROPORTIONAL_WINDOW_DETAIL}.
    */
   OVERLOADED(4),
 
@@ -49,25 +48,14 @@ public enum Refusal {
    */
   SCHEMA_OUTDATED(9),
 
-  /**
-   * The result of the idempotency key may have been lost or have expired. A retry is refused too.
-   */
+  /** The idempotency key has no result, and its bucket may have forgotten or lost one. */
   OUTCOME_UNKNOWN(10),
 
   /** The request's schema is no prefix of the replica's, whose id is the detail. */
   SCHEMA_MISMATCH(11),
 
-  /**
-   * An unknown idempotency key may have expired while its request batch was in transit. The detail
-   * is the node's monotonic time in milliseconds. Retry at once.
-   */
-  POSSIBLY_DELAYED(12),
-
   /** The deadline of a lookup, or of a write with an idempotency key, has passed. Do not retry. */
-  EXPIRED(13);
-
-  /** The bucket has verified that the idempotency key of a refused request batch is new. */
-  public static final long NEW_KEY_DETAIL = 1;
+  EXPIRED(12);
 
   /** The session may have {@code Limits.SMALL_WINDOW_WRITE_COUNT} writes in progress. */
   public static final long SMALL_WINDOW_DETAIL = 2;

@@ -1,35 +1,17 @@
 package io.lodestar.core.protocol;
 
-import com.google.common.collect.Collections2;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.Bytes;
-import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.schema.Schema;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /** Tells the repetition of a write from another write that reuses its idempotency key. */
 public final class WriteFingerprints {
   /** The fingerprint of a session that has no idempotency key. */
   public static final long NONE = 0;
-
-  /** How a write relates to the one that a fingerprint stands for. */
-  public enum Match {
-    SAME,
-    DIFFERENT,
-    UNKNOWN
-  }
-
-  /**
-   * The JSON fields, by the kind of their conditions. {@code IF_ABSENT} shares that of {@code
-   * IF_EXISTS}.
-   */
-  private static final List<Integer> CONDITION_FIELDS =
-      List.of(OperationWriter.IF_EXISTS, OperationWriter.IF_VERSION, OperationWriter.IF_COLUMN);
 
   private WriteFingerprints() {}
 
@@ -38,64 +20,10 @@ public final class WriteFingerprints {
    * between two attempts, although an upsert's encoding does, nor with the order of the conditions.
    */
   public static long computeFingerprint(Schema schema, byte[] write) {
-    return (hashWrite(schema, write, Arrays::compare) & ~1L) | 2;
+    return (hashWrite(schema, write) & ~1L) | 2;
   }
 
-  /** Returns whether a release up to transport version 2 computed {@code fingerprint}. */
-  public static boolean isLegacy(long fingerprint) {
-    return fingerprint % 2 != 0;
-  }
-
-  /** Compares the single write of {@code batch} with the one that has {@code storedFingerprint}. */
-  public static Match compareBatch(Schema schema, WriteRequestBatch batch, long storedFingerprint) {
-    if (batch.fingerprint() == storedFingerprint) {
-      return Match.SAME;
-    }
-    if (!isLegacy(storedFingerprint)) {
-      return Match.DIFFERENT;
-    }
-    try {
-      return compareWithLegacy(
-          schema,
-          new ByteReader(batch.frame(), batch.operationsOffset(), batch.operationsLength())
-              .readSizedBytes(),
-          storedFingerprint);
-    } catch (IllegalArgumentException | MalformedDataException e) {
-      // An invalid write has no fingerprint.
-      return Match.DIFFERENT;
-    }
-  }
-
-  /**
-   * Legacy fingerprints depend on the order of the conditions. Release 0.2.0 also rounded the
-   * constant of a comparison, which the current encoding no longer shows.
-   */
-  private static Match compareWithLegacy(Schema schema, byte[] write, long fingerprint) {
-    List<Comparator<byte[]>> orders = new ArrayList<>();
-    orders.add(Comparator.comparingInt(unused -> 0));
-    for (List<Integer> fields : Collections2.permutations(CONDITION_FIELDS)) {
-      orders.add(
-          Comparator.comparingInt(
-              condition ->
-                  fields.indexOf(
-                      condition[0] == OperationWriter.IF_ABSENT
-                          ? OperationWriter.IF_EXISTS
-                          : (int) condition[0])));
-    }
-    if (orders.stream().anyMatch(order -> (hashWrite(schema, write, order) | 1) == fingerprint)) {
-      return Match.SAME;
-    }
-    var operations = new OperationReader(schema);
-    operations.wrap(write, 0, write.length);
-    while (operations.next()) {
-      if (operations.hasConditions()) {
-        return Match.UNKNOWN;
-      }
-    }
-    return Match.DIFFERENT;
-  }
-
-  private static long hashWrite(Schema schema, byte[] write, Comparator<byte[]> conditionOrder) {
+  private static long hashWrite(Schema schema, byte[] write) {
     Hasher hasher = Hashing.sha256().newHasher();
     var operations = new OperationReader(schema);
     operations.wrap(write, 0, write.length);
@@ -104,7 +32,7 @@ public final class WriteFingerprints {
       hasher.putBytes(write, position, operations.getConditionsOffset() - position);
       position = operations.getConditionsOffset();
       List<byte[]> conditions = operations.listConditions();
-      conditions.sort(conditionOrder);
+      conditions.sort(Arrays::compare);
       for (byte[] condition : conditions) {
         hasher.putBytes(condition);
         position += condition.length;

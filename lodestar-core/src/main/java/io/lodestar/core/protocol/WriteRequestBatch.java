@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * A decoded request batch of {@link WriteRequestWriter}. Its length-prefixed operations, which are
  * not yet validated, are in {@code frame[operationsOffset, operationsOffset + operationsLength)}.
- * With an idempotency key, {@code sessionId} is the scoped one of its {@link KeyIds}.
+ * With an idempotency key, {@code sessionId} and {@code sessionStamp} are the scoped id and the
+ * creation time of its {@link KeyIdentity}.
  */
 public record WriteRequestBatch(
     long tag,
@@ -17,9 +18,6 @@ public record WriteRequestBatch(
     long sessionId,
     long sessionStamp,
     long fingerprint,
-    long unscopedKeyId,
-    long ageMillis,
-    long sentMillis,
     long confirmedSequence,
     long firstSequence,
     int count,
@@ -27,8 +25,6 @@ public record WriteRequestBatch(
     int operationsOffset,
     int operationsLength,
     long deadlineNanos) {
-  /** The {@code ageMillis} of a write that may get a stored result, but must not be evaluated. */
-  public static final long REPETITION_ONLY_AGE = Long.MAX_VALUE;
 
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 2;
 
@@ -41,17 +37,8 @@ public record WriteRequestBatch(
     long sessionId = input.readLong();
     long sessionStamp = input.readLong();
     long fingerprint = input.readVarLong();
-    long unscopedKeyId = sessionId;
-    long ageMillis = 0;
-    long sentMillis = 0;
-    if (fingerprint != WriteFingerprints.NONE) {
-      long scopedId = input.readLong();
-      sessionId =
-          scopedId != KeyIds.DERIVED && caller.isNode()
-              ? scopedId
-              : KeyIds.computeScopedId(caller.name(), unscopedKeyId);
-      ageMillis = input.readVarLong();
-      sentMillis = input.readLong();
+    if (fingerprint != WriteFingerprints.NONE && !(input.readBoolean() && caller.isNode())) {
+      sessionId = KeyIdentity.computeScopedId(caller.name(), sessionId);
     }
     long confirmedSequence = input.readVarLong();
     long firstSequence = input.readVarLong();
@@ -79,36 +66,12 @@ public record WriteRequestBatch(
         sessionId,
         sessionStamp,
         fingerprint,
-        unscopedKeyId,
-        ageMillis,
-        sentMillis,
         confirmedSequence,
         firstSequence,
         count,
         input.getArray(),
         start,
         input.getPosition() - start,
-        deadlineNanos);
-  }
-
-  /** Returns this request batch for a key that an earlier release has stored. */
-  public WriteRequestBatch withUnscopedKey() {
-    return new WriteRequestBatch(
-        tag,
-        groupId,
-        schemaId,
-        unscopedKeyId,
-        sessionStamp,
-        fingerprint,
-        unscopedKeyId,
-        ageMillis,
-        sentMillis,
-        confirmedSequence,
-        firstSequence,
-        count,
-        frame,
-        operationsOffset,
-        operationsLength,
         deadlineNanos);
   }
 

@@ -9,7 +9,7 @@ import io.lodestar.core.bytes.ByteWriter;
  * <pre>
  * varint timeoutMillis,
  * varlong tag, varlong groupId, varint schemaId, long sessionId, long sessionStamp,
- * varlong fingerprint, [long scopedKeyId, varlong ageMillis, long sentMillis] if that is not 0,
+ * varlong fingerprint, [byte isKeyScoped] if that is not 0,
  * varlong confirmedSequence, varlong firstSequence, varint count, count × (varint length, operation)
  * </pre>
  *
@@ -35,14 +35,11 @@ import io.lodestar.core.bytes.ByteWriter;
  * write of that session has an unknown outcome. While a client awaits no result it may advance the
  * stamp, so that the session reopens if it has expired. The bucket keeps the greatest one.
  *
- * <p>A write with an idempotency key is a request batch of its own, with sequence 0 and the
- * unscoped one of its {@link KeyIds} as session id. Its {@code fingerprint} comes from {@link
- * WriteFingerprints}. A request batch whose fingerprint differs from its session's gets {@link
- * Refusal#INVALID}. A key that lost entries may have held gets {@link Refusal#OUTCOME_UNKNOWN}. So
- * does an unknown key that may have expired during its call, which began {@code ageMillis} before
- * the transmission. {@code sentMillis} is a lower bound of the time of that, by the node's
- * monotonic clock. With {@link WriteRequestBatch#REPETITION_ONLY_AGE}, an unknown key gets {@link
- * Refusal#INVALID}.
+ * <p>A write with an idempotency key is a request batch of its own, with sequence 0. Its {@link
+ * KeyIdentity} takes the fields of the session's id and stamp, and its {@code fingerprint} comes
+ * from {@link WriteFingerprints}. It gets {@link Refusal#INVALID} if the key is stored with another
+ * fingerprint, or if it is unknown and has no time or one too far ahead. An unknown key whose time
+ * is not above the bucket's horizon gets {@link Refusal#OUTCOME_UNKNOWN}.
  *
  * <p>Each write gets one result, unless its request batch is refused or its sequence is confirmed
  * first. Both echo {@code tag}, which the server does not interpret.
@@ -62,9 +59,7 @@ public final class WriteRequestWriter {
       long sessionId,
       long sessionStamp,
       long fingerprint,
-      long scopedKeyId,
-      long ageMillis,
-      long sentMillis,
+      boolean isKeyScoped,
       long confirmedSequence,
       long firstSequence,
       int count) {
@@ -76,9 +71,7 @@ public final class WriteRequestWriter {
     frame.writeLong(sessionStamp);
     frame.writeVarLong(fingerprint);
     if (fingerprint != WriteFingerprints.NONE) {
-      frame.writeLong(scopedKeyId);
-      frame.writeVarLong(ageMillis);
-      frame.writeLong(sentMillis);
+      frame.writeBoolean(isKeyScoped);
     }
     frame.writeVarLong(confirmedSequence);
     frame.writeVarLong(firstSequence);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.lodestar.client.ErrorCode;
+import io.lodestar.client.IdempotencyKeys;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.client.WriteResult;
@@ -17,8 +18,10 @@ import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.Operation;
 import io.lodestar.modeltest.model.Outcome;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -95,7 +98,10 @@ enum WriteInterface {
   }
 
   private static Outcome submitTwice(Random random, Function<String, Outcome> submitWithKey) {
-    String idempotencyKey = "key-" + random.nextLong();
+    String idempotencyKey =
+        random.nextLong() % 2 == 0
+            ? IdempotencyKeys.generateKey()
+            : IdempotencyKeys.formatKey(Instant.now(), UUID.randomUUID().toString());
     Outcome outcome = submitWithKey.apply(idempotencyKey);
     assertThat(submitWithKey.apply(idempotencyKey))
         .as("outcome of a repeated write")

@@ -5,13 +5,13 @@ import static io.lodestar.server.api.JsonExchanges.await;
 import static io.lodestar.server.api.JsonExchanges.newResult;
 
 import io.lodestar.client.ErrorCode;
-import io.lodestar.client.ForwardedCall;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Table;
 import io.lodestar.client.WriteCallback;
 import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +45,13 @@ final class WriteRoutes {
         call,
         name,
         (table, body, _) -> {
-          ParsedWrites parsed =
-              parseWrites(
-                  table,
-                  key.isPresent(),
-                  parser -> List.of(parser.parseOperation(body, 0, body.length).toByteArray()));
-          return await(submitWrites(call, table, parsed, _ -> key).getFirst());
+          byte[] write =
+              table.applyWithSchema(
+                  schema ->
+                      new JsonRequestParser(schema)
+                          .parseOperation(body, 0, body.length)
+                          .toByteArray());
+          return await(submitWrites(call, table, List.of(write), _ -> key).getFirst());
         });
   }
 
@@ -62,70 +62,54 @@ final class WriteRoutes {
         name,
         (table, body, _) -> {
           // All are parsed first, so that an error status still means that nothing was written.
-          ParsedWrites parsed =
-              parseWrites(
-                  table, key.isPresent(), parser -> parser.parseOperations(body, MAX_WRITE_COUNT));
-          if (key.isPresent() && parsed.error() == null) {
-            checkDistinctRows(table.getSchema(), parsed.writes());
+          List<byte[]> writes =
+              table.applyWithSchema(
+                  schema -> new JsonRequestParser(schema).parseOperations(body, MAX_WRITE_COUNT));
+          if (key.isPresent()) {
+            checkDistinctRows(table.getSchema(), writes);
+          }
+          List<CompletableFuture<Object>> results =
+              submitWrites(
+                  call,
+                  table,
+                  writes,
+                  index -> key.map(text -> KeyIdentity.formatElementKey(text, index)));
+          if (key.isPresent()
+              && KeyIdentity.parseCreationMillis(key.get()) == KeyIdentity.UNTIMED) {
+            throwIfAllFailed(results, ErrorCode.INVALID_ARGUMENT);
           }
           return Map.of(
               "results",
-              submitWrites(call, table, parsed, index -> key.map(text -> text + "\n" + index))
-                  .stream()
+              results.stream()
                   .map(result -> await(result.exceptionally(WriteRoutes::describeFailure)))
                   .toList());
         });
   }
 
-  /** With an {@code error}, the writes are invalid, but release 0.2.0 may have applied them. */
-  private record ParsedWrites(List<byte[]> writes, @Nullable IllegalArgumentException error) {}
-
-  private static ParsedWrites parseWrites(
-      Table table, boolean hasKey, Function<JsonRequestParser, List<byte[]>> reader) {
-    try {
-      return new ParsedWrites(
-          table.applyWithSchema(schema -> reader.apply(new JsonRequestParser(schema))), null);
-    } catch (IllegalArgumentException e) {
-      if (!hasKey) {
-        throw e;
-      }
-      return new ParsedWrites(
-          reader.apply(JsonRequestParser.newTruncatingParser(table.getSchema())), e);
-    }
-  }
-
-  /**
-   * Throws if all writes find the table dropped, or if {@code parsed} has an error and none of them
-   * is a repetition.
-   */
+  /** Throws if all writes find the table dropped, so that they can go to one that has its name. */
   private static List<CompletableFuture<Object>> submitWrites(
-      HttpCall call, Table table, ParsedWrites parsed, IntFunction<Optional<String>> keysByIndex) {
-    IllegalArgumentException error = parsed.error();
-    var forwarded =
-        new ForwardedCall(call.getCaller().name(), call.getMinArrivalNanos(), error != null);
+      HttpCall call, Table table, List<byte[]> writes, IntFunction<Optional<String>> keysByIndex) {
     RequestBuffer buffer = table.newRequestBuffer();
     List<CompletableFuture<Object>> results = new ArrayList<>();
-    for (byte[] write : parsed.writes()) {
+    for (byte[] write : writes) {
       var callback = new WriteResponse(new CompletableFuture<>());
       Optional<String> key = keysByIndex.apply(results.size());
       if (key.isPresent()) {
-        buffer.addForwardedWrite(write, forwarded, key.get(), callback);
+        buffer.addForwardedWrite(write, call.getCaller().name(), key.get(), callback);
       } else {
         buffer.addWrite(write, 0, write.length, callback);
       }
       results.add(callback.result());
     }
     buffer.submit();
-    if (error != null
-        && results.stream().allMatch(result -> hasFailedWith(result, ErrorCode.INVALID_ARGUMENT))) {
-      throw error;
-    }
-    if (!results.isEmpty()
-        && results.stream().allMatch(result -> hasFailedWith(result, ErrorCode.NOT_FOUND))) {
-      // Throws, so that the writes can go to a table that has taken the name.
+    throwIfAllFailed(results, ErrorCode.NOT_FOUND);
+    return results;
+  }
+
+  private static void throwIfAllFailed(List<CompletableFuture<Object>> results, ErrorCode code) {
+    if (!results.isEmpty() && results.stream().allMatch(result -> hasFailedWith(result, code))) {
       var unused = await(results.getFirst());
     }
-    return results;
   }
 
   private static boolean hasFailedWith(CompletableFuture<Object> result, ErrorCode code) {

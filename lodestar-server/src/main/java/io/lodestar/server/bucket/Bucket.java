@@ -7,11 +7,15 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Snapshot;
 import io.lodestar.server.bucket.epoch.Epoch;
+import io.lodestar.server.bucket.idempotency.KeyExporter;
+import io.lodestar.server.bucket.idempotency.KeyPages;
 import io.lodestar.server.bucket.idempotency.KeyStore;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.LogPosition;
@@ -25,6 +29,7 @@ import io.lodestar.storage.index.engine.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +50,7 @@ public final class Bucket implements StateMachine {
       hotLog.getIndex().add(state.getPosition());
       return new StoredState(
               state, hotLog.getIndex(), rows.getIndexedOffset(), rows.getLoadProgress())
-          .capture(keyStore.getDurableNumber());
+          .capture();
     }
 
     @Override
@@ -74,7 +79,9 @@ public final class Bucket implements StateMachine {
   private final Replica replica;
   private final Changelog changelog;
   private final BucketRows rows;
+  private final KeyPages keyPages;
   private final KeyStore keyStore;
+  private final KeyExporter keyExporter;
   private final Lookups lookups;
   private final HistoryLagMeter lagMeter;
   private final ElectionQueue electionQueue;
@@ -96,9 +103,6 @@ public final class Bucket implements StateMachine {
   /** Set permanently once the metadata or the log says that the table was dropped. */
   private boolean dropped;
 
-  /** When this replica last applied an entry, or started. */
-  private long appliedNanos;
-
   /** Whether this replica has led or followed since it started. */
   private boolean hasKnownLeader;
 
@@ -110,30 +114,37 @@ public final class Bucket implements StateMachine {
     this.table = table;
     this.bucket = bucket;
     this.replica = replica;
-    appliedNanos = context.loop().getNanoTime();
     electionQueue = new ElectionQueue(context.loop());
     changelog = new BucketChangelog(this, context.clock());
     historyGuard = new HistoryGuard(this, context);
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
-    keyStore =
-        new KeyStore(context.loop(), context.wal(), context.keyMemory(), table.getGroupId(bucket));
+    keyPages = new KeyPages(context.loop(), context.wal(), table.getGroupId(bucket));
+    keyExporter = new KeyExporter(context.loop(), keyPages);
     byte[] durableState = index.getDurableState();
-    if (durableState != null && !keyStore.hasBlocks(LogState.readManifest(durableState))) {
+    boolean hasLostKeys =
+        durableState != null && !keyPages.hasPages(LogState.readManifest(durableState));
+    if (hasLostKeys) {
       LOG.error("The index of bucket {} names lost idempotency keys and will be rebuilt", this);
       index.clear();
-      // Until the next flush, a restart would accept the old state if the lost numbers were in use
-      // again.
-      keyStore.setSuspended(true);
       index.requestFlush();
       durableState = null;
     }
     StoredState stored =
         durableState == null
             ? StoredState.ofEmptyBucket()
-            : StoredState.decode(durableState, keyStore::listBlocks);
+            : StoredState.decode(durableState, keyPages::findCachedPage);
     state = stored.logState();
     state.getSessions().restartTimeouts(context.loop().getNanoTime());
-    storeKeys();
+    keyStore =
+        new KeyStore(
+            context.loop(),
+            keyPages,
+            context.keyBudget(),
+            TimeUnit.MICROSECONDS.toNanos(context.sessionTimeoutMicros()),
+            state.getKeys());
+    // Until the next flush, a restart would accept the old state if the lost numbers were reused.
+    keyStore.setSuspended(hasLostKeys);
+    keyStore.storeChanges();
     flushedIndex = state.getPosition().index();
     hotLog = new HotLog(bucket, replica, state, stored.hotLogIndex());
     Snapshot logStart = replica.getLogStart();
@@ -152,10 +163,12 @@ public final class Bucket implements StateMachine {
     adoptLoggedDrop();
   }
 
-  /** Returns false if {@code state}, which may be empty, names a block that the disk has lost. */
-  public static boolean hasKeyBlocks(BucketContext context, long groupId, byte[] state) {
-    return new KeyStore(context.loop(), context.wal(), context.keyMemory(), groupId)
-        .hasBlocks(LogState.readManifest(state));
+  /**
+   * Returns false if {@code state}, which may be empty, names a key page that the disk has lost.
+   */
+  public static boolean hasKeyPages(BucketContext context, long groupId, byte[] state) {
+    return new KeyPages(context.loop(), context.wal(), groupId)
+        .hasPages(LogState.readManifest(state));
   }
 
   public Changelog getChangelog() {
@@ -226,11 +239,9 @@ public final class Bucket implements StateMachine {
           replica.getLeaderId(),
           "this replica does not lead the bucket");
     } else if (historyRefusal != null) {
-      renewKey(batch);
       responder.refuseBatch(batch, Refusal.NOT_READY, 0, historyRefusal);
     } else if (!isReady()
         || Schema.extractColumnCount(batch.schemaId()) > table.schema().getColumnCount()) {
-      renewKey(batch);
       responder.refuseBatch(
           batch,
           Refusal.NOT_READY,
@@ -246,13 +257,16 @@ public final class Bucket implements StateMachine {
   }
 
   /**
-   * Keeps the idempotency key of a request batch that is being refused, since it may be repeated
-   * again.
+   * Gives the horizon of the idempotency keys once an entry has committed, or fails with {@code
+   * NOT_LEADER}.
+   *
+   * @param isReset whether that entry lowers a horizon in the future to the cluster time
    */
-  public void renewKey(WriteRequestBatch batch) {
-    if (leader != null) {
-      leader.renewKey(batch);
-    }
+  public CompletableFuture<Long> commitKeyHorizon(boolean isReset) {
+    return leader == null || dropped
+        ? CompletableFuture.failedFuture(
+            new RpcException(RpcError.NOT_LEADER, "this replica does not lead bucket " + this))
+        : leader.commitKeyHorizon(isReset);
   }
 
   /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
@@ -298,8 +312,7 @@ public final class Bucket implements StateMachine {
     LogPosition tiered = hotLog.findCutPosition(Math.min(maxIndex, intactIndex));
     boolean isPinned = rows.isComplete() && tiered.index() > flushedIndex;
     boolean awaitsFlush = isPinned && !context.index().isFlushFailing();
-    hotLog.cut(
-        awaitsFlush ? hotLog.findCutPosition(flushedIndex) : tiered, keyStore.getDurableNumber());
+    hotLog.cut(awaitsFlush ? hotLog.findCutPosition(flushedIndex) : tiered);
     return isPinned;
   }
 
@@ -351,6 +364,7 @@ public final class Bucket implements StateMachine {
     hotLog.close();
     rows.close();
     keyStore.close();
+    keyExporter.close();
     context.listener().onClose(changelog);
   }
 
@@ -385,10 +399,10 @@ public final class Bucket implements StateMachine {
       return;
     }
     Epoch oldEpoch = state.getEpoch();
-    appliedNanos = context.loop().getNanoTime();
+    long appliedNanos = context.loop().getNanoTime();
     boolean keepsLog = state.apply(index, payload, appliedNanos);
-    storeKeys();
     if (!keepsLog || state.getEpoch().number() != oldEpoch.number()) {
+      keyStore.storeChanges();
       enterEpoch(keepsLog);
       return;
     }
@@ -406,6 +420,7 @@ public final class Bucket implements StateMachine {
     if (leader != null) {
       leader.onApplied();
     }
+    keyStore.storeChanges();
     if (batch.changeCount() > 0) {
       historyGuard.onChangesApplied(index, batch.baseOffset());
       lagMeter.recordChanges(batch.baseOffset(), appliedNanos);
@@ -496,17 +511,23 @@ public final class Bucket implements StateMachine {
   }
 
   @Override
-  public byte[] exportSnapshot(byte[] stored) {
-    return LogState.includeKeyBlocks(stored, keyStore::listBlocks);
+  public byte @Nullable [] exportSnapshot(byte[] stored) {
+    if (LogState.readManifest(stored).numbers().isEmpty()) {
+      return stored;
+    }
+    LogState exported = LogState.read(new ByteReader(stored), keyPages::findCachedPage);
+    return keyExporter.tryIncludePages(exported.getKeys()) ? exported.capture().get() : null;
   }
 
   @Override
   public void installSnapshot(long index, byte[] payload) {
     Epoch oldEpoch = state.getEpoch();
     state =
-        index == 0 ? new LogState() : LogState.read(new ByteReader(payload), keyStore::listBlocks);
+        index == 0
+            ? new LogState()
+            : LogState.read(new ByteReader(payload), keyPages::findCachedPage);
     state.getSessions().restartTimeouts(context.loop().getNanoTime());
-    storeKeys();
+    keyStore.replaceTable(state.getKeys());
     resetHotLog();
     flushedIndex = Math.min(flushedIndex, index);
     adoptLoggedSchema();
@@ -609,13 +630,6 @@ public final class Bucket implements StateMachine {
     return getLeaderId() != NodeInfo.NO_NODE && getLeaderId() != replica.getNodeId();
   }
 
-  private void storeKeys() {
-    if (state.getSessions().takeKeyChange()) {
-      keyStore.update(
-          state.getSessions().getKeys(), state.getSessions().getKeyAges().getRenewedIds().size());
-    }
-  }
-
   private boolean isServing() {
     return isLeader() && isReady() && !dropped && !historyGuard.hasConflict();
   }
@@ -628,8 +642,7 @@ public final class Bucket implements StateMachine {
       epochStarter.start();
     } else {
       epochStarter = null;
-      leader = new BucketLeader(context, replica, state, rows, table, bucket);
-      leader.startExpiry(context.loop().getNanoTime() - appliedNanos);
+      leader = new BucketLeader(context, replica, state, keyStore, rows, table, bucket);
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
       historyGuard.onLeadershipGained(hasKnownLeader);

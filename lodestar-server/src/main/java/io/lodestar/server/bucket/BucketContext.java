@@ -1,10 +1,9 @@
 package io.lodestar.server.bucket;
 
-import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.idempotency.KeyBudget;
 import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.server.clock.ClusterClock;
-import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
 import java.util.function.Supplier;
@@ -14,12 +13,12 @@ import java.util.function.Supplier;
  *
  * @param listener receives the events of every bucket
  * @param sessionLimits the sessions and results for which a bucket has memory now
- * @param sessionTimeoutMicros how long a session may be idle before the leader expires it
+ * @param sessionTimeoutMicros how long a session may be idle before the leader expires it, and how
+ *     long an idempotency key is kept after its creation
  */
 public record BucketContext(
     EventLoop loop,
     ClusterClock clock,
-    StallDetector stalls,
     Wal wal,
     ShardIndex index,
     ChangelogListener listener,
@@ -28,7 +27,7 @@ public record BucketContext(
     EvaluationMemory evaluationMemory,
     Supplier<SessionLimits> sessionLimits,
     EvaluationWorkspace workspace,
-    MemoryAccount keyMemory,
+    KeyBudget keyBudget,
     RequestMetrics writeMetrics,
     RequestMetrics lookupMetrics,
     long sessionTimeoutMicros) {}

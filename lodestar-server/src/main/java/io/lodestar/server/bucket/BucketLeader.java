@@ -8,23 +8,26 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.evaluation.Evaluator;
 import io.lodestar.server.bucket.evaluation.Overlay;
+import io.lodestar.server.bucket.idempotency.KeyOverlay;
+import io.lodestar.server.bucket.idempotency.KeyStore;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.request.RequestRefusal;
 import io.lodestar.server.bucket.request.Responder;
-import io.lodestar.server.bucket.session.KeyExpiry;
 import io.lodestar.server.bucket.session.SessionOverlay;
 import io.lodestar.server.bucket.writer.WriterFence;
-import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /**
@@ -52,23 +55,28 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   private final Timestamper timestamper;
   private final Proposer proposer;
   private final SessionOverlay sessions;
+  private final KeyOverlay keys;
   private final WriterFence writerFence;
   private final ExpiryScheduler expiry;
   private final BacklogLimit backlogLimit;
   private final RowLoader loader;
   private final RequestBatchQueue queue;
+
+  /** The request batches that left the queue until their idempotency keys can be decided. */
+  private final Set<PendingRequestBatch> waitingBatches = new LinkedHashSet<>();
+
   private final Evaluator.Target target;
   private Evaluator evaluator;
   private final int initialColumnCount;
   private int loggedColumnCount;
   private int entryWriteCount;
   private long ineffectiveWriteCount;
-  private boolean closed;
 
   BucketLeader(
       BucketContext context,
       Replica replica,
       LogState state,
+      KeyStore keyStore,
       BucketRows rows,
       TableInfo table,
       int bucket) {
@@ -81,15 +89,8 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     entry = new EntryBuilder(state.getPosition(), workspace.changes, workspace.records);
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
     proposer = new Proposer(replica, timestamper, entry, overlay, this);
-    sessions =
-        new SessionOverlay(
-            state.getSessions(),
-            context.sessionLimits(),
-            context.keyMemory(),
-            new KeyExpiry(
-                state.getSessions(),
-                context.loop()::getNanoTime,
-                TimeUnit.MICROSECONDS.toMillis(context.sessionTimeoutMicros())));
+    sessions = new SessionOverlay(state.getSessions(), context.sessionLimits());
+    keys = new KeyOverlay(keyStore, context.loop(), context.clock(), entry);
     writerFence = new WriterFence(state.getWriters(), entry);
     loader = new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::resume);
     queue = new RequestBatchQueue(context.loop(), workspace, rows, loader);
@@ -97,26 +98,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     evaluator = workspace.getEvaluator(table.schema());
     initialColumnCount = table.initialColumnCount();
     loggedColumnCount = initialColumnCount + state.getColumns().size();
-    expiry = new ExpiryScheduler(context, state.getSessions(), sessions, entry, proposer);
-  }
-
-  /**
-   * Must precede every other proposal. See {@link ExpiryScheduler#start}.
-   *
-   * @param minEntryAgeNanos a lower bound of the last entry's age that survives a clock jump
-   */
-  void startExpiry(long minEntryAgeNanos) {
-    expiry.start(Math.max(minEntryAgeNanos, estimateEntryAgeNanos()), state.getEntryGaps());
-  }
-
-  /** Dates the last entry by the cluster time, since this replica may have applied it late. */
-  private long estimateEntryAgeNanos() {
-    ClusterClock.Reading now = context.clock().readTime();
-    OptionalLong entryMicros = state.findEntryTimeMicros();
-    // A time in the future shows that the clocks were set back, perhaps during an outage.
-    return now.verified() && entryMicros.isPresent()
-        ? TimeUnit.MICROSECONDS.toNanos(Math.abs(now.micros() - entryMicros.getAsLong()))
-        : Long.MAX_VALUE;
+    expiry = new ExpiryScheduler(context, state.getSessions(), sessions, keys, entry, proposer);
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
@@ -143,11 +125,24 @@ final class BucketLeader implements Proposer.RequestBatchListener {
                 isApplied ? state.getPosition().timestampMicros() : Changelog.NOT_LEADER));
   }
 
-  /** Makes the idempotency key of a refused request batch count as used, if it has a known one. */
-  void renewKey(WriteRequestBatch batch) {
-    if (batch.hasIdempotencyKey() && !closed && sessions.getKeys().renewKey(batch)) {
-      proposer.requestSeal();
+  /** See {@link Bucket#commitKeyHorizon}. */
+  CompletableFuture<Long> commitKeyHorizon(boolean isReset) {
+    if (isReset && !keys.logHorizonReset()) {
+      return CompletableFuture.failedFuture(
+          new RpcException(RpcError.UNAVAILABLE, "the leader has no verified cluster time"));
     }
+    var horizonMillis = new CompletableFuture<Long>();
+    proposer.awaitEntry(
+        isApplied -> {
+          if (isApplied) {
+            horizonMillis.complete(state.getKeys().getHorizonMillis());
+          } else {
+            horizonMillis.completeExceptionally(
+                new RpcException(RpcError.NOT_LEADER, "the leader stepped down"));
+          }
+        });
+    proposer.seal(List.of());
+    return horizonMillis;
   }
 
   /** Returns how many writes have made no change, such as those whose condition failed. */
@@ -178,8 +173,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
             && !backlogLimit.isExceeded()
             && context.evaluationMemory().checkSpace(this)
             && evaluateQueue(evaluatedBatches);
-    hasMore |= sessions.getKeys().logRenewals(entry, task -> proposer.awaitEntry(_ -> task.run()));
-    sessions.getKeys().logCommit(state.getPosition().index(), entry);
+    keys.logCommit(state.getPosition().index());
     proposer.seal(evaluatedBatches);
     reportUnappliedBytes();
     return hasMore;
@@ -196,7 +190,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   /** Called after the state and the index have applied one of this leader's entries. */
   void onApplied() {
     proposer.onApplied(state.getPosition());
-    expiry.onEntryApplied();
+    expiry.scheduleTimers();
     reportUnappliedBytes();
     resume();
   }
@@ -212,7 +206,11 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     }
     workspace.prefetchSum += sum;
     for (PendingRequestBatch pending : batches) {
-      sessions.answerBatch(pending.batch, requireNonNull(pending.session), pending.responder);
+      if (pending.batch.hasIdempotencyKey()) {
+        keys.answerKey(pending.batch, pending.responder);
+      } else {
+        sessions.answerBatch(pending.batch, requireNonNull(pending.session), pending.responder);
+      }
       context
           .writeMetrics()
           .finishRequest(pending.batch.groupId(), pending.startNanos, pending.batch.count());
@@ -240,7 +238,6 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   }
 
   void stop() {
-    closed = true;
     proposer.abandon();
     abandonQueue();
     context.evaluationMemory().cancelWait(this);
@@ -248,9 +245,11 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   }
 
   private void abandonQueue() {
-    closed = true;
     expiry.close();
     loader.close();
+    List<PendingRequestBatch> waiting = List.copyOf(waitingBatches);
+    waitingBatches.clear();
+    waiting.forEach(this::onAbandoned);
     while (!queue.isEmpty()) {
       onAbandoned(queue.removeFirst());
     }
@@ -307,12 +306,11 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   }
 
   private boolean admitBatch(PendingRequestBatch pending, long nowMicros) {
-    pending.batch = sessions.getKeys().resolveKey(pending.batch);
-    RequestRefusal refusal = sessions.check(pending.batch, evaluator.getSchema(), nowMicros);
+    if (pending.batch.hasIdempotencyKey()) {
+      return admitKey(pending);
+    }
+    RequestRefusal refusal = sessions.check(pending.batch, nowMicros);
     if (refusal != null) {
-      if (refusal.refusal() == Refusal.OUTCOME_UNKNOWN) {
-        renewKey(pending.batch);
-      }
       pending.responder.refuseBatch(
           pending.batch, refusal.refusal(), refusal.detail(), refusal.message());
       return false;
@@ -321,13 +319,40 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     return true;
   }
 
+  /** A new key gets a session that is not stored, for its one write. */
+  private boolean admitKey(PendingRequestBatch pending) {
+    KeyOverlay.Admission admission =
+        keys.admitKey(
+            pending.batch, pending.responder, pending.getKeySearch(), () -> requeueBatch(pending));
+    switch (admission) {
+      case NEW -> pending.session = new SessionOverlay.ActiveSession();
+      case WAITING -> waitingBatches.add(pending);
+      case ANSWERED ->
+          context.writeMetrics().finishRequest(pending.batch.groupId(), pending.startNanos, 1);
+    }
+    // A search takes about as long as a write, and so counts toward the length of the slice.
+    entryWriteCount += admission == KeyOverlay.Admission.NEW ? 0 : 1;
+    return admission == KeyOverlay.Admission.NEW;
+  }
+
+  private void requeueBatch(PendingRequestBatch pending) {
+    if (waitingBatches.remove(pending)) {
+      queue.add(pending, evaluator, target);
+      proposer.requestSeal();
+    }
+  }
+
   /** Evaluates the rest of the request batch, as far as it can. */
   private Outcome evaluateBatch(
       PendingRequestBatch pending, SessionOverlay.ActiveSession session, long nowNanos) {
     WriteRequestBatch batch = pending.batch;
     ByteReader input = workspace.operations;
     long readCount = loader.getStartedReadCount();
-    sessions.startResults(batch, session, entry);
+    if (batch.hasIdempotencyKey()) {
+      keys.startResult(batch);
+    } else {
+      sessions.startResults(batch, session, entry);
+    }
     pending.wrapWrites(input, pending.position);
     while (input.hasRemaining()) {
       int length = input.readVarInt();

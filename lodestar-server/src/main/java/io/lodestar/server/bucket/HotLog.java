@@ -130,10 +130,10 @@ final class HotLog {
    * Discards the log up to {@code position}, and stores in its place what a replica needs to start
    * there.
    */
-  void cut(LogPosition position, long durableKeyBlock) {
+  void cut(LogPosition position) {
     if (position.index() > replica.getLogStartIndex()) {
       ByteWriter snapshot = new ByteWriter();
-      state.write(position, durableKeyBlock, snapshot);
+      state.write(position, snapshot);
       if (replica.compactLog(position.index(), snapshot.toByteArray())) {
         index.setStart(position);
       }

@@ -13,7 +13,7 @@ import io.lodestar.server.bucket.epoch.Epoch;
 import io.lodestar.server.bucket.epoch.EpochState;
 import io.lodestar.server.bucket.idempotency.IdempotencyTable;
 import io.lodestar.server.bucket.idempotency.KeyManifest;
-import io.lodestar.server.bucket.idempotency.KeyStore;
+import io.lodestar.server.bucket.idempotency.LegacyKeyReader;
 import io.lodestar.server.bucket.log.AppliedEntry;
 import io.lodestar.server.bucket.log.BucketStateModule;
 import io.lodestar.server.bucket.log.Entries;
@@ -22,7 +22,6 @@ import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.bucket.session.SessionTable;
 import io.lodestar.server.bucket.writer.WriterTable;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +33,7 @@ final class LogState {
   private static final int FORMAT_VERSION = BucketStateModule.STATE_VERSION;
   private static final int MIN_FORMAT_VERSION = 2;
 
+  private final IdempotencyTable keys;
   private final AddedColumns columns = new AddedColumns();
   private final EpochState epochs = new EpochState();
   private final SessionTable sessions;
@@ -41,13 +41,12 @@ final class LogState {
   private final TimeState times = new TimeState();
   private final WriterTable writers = new WriterTable();
 
-  /** In the order of their snapshots. */
+  /** In the order of their snapshots. {@link #readManifest} relies on the first. */
   private final List<BucketStateModule> modules;
 
   private final @Nullable BucketStateModule[] modulesByRecordKind =
       new BucketStateModule[Entries.KIND_COUNT];
   private LogPosition position;
-  private final EntryGaps entryGaps = new EntryGaps();
 
   /**
    * The last entry that the modules reflect. After a log reset it is ahead of {@link #position},
@@ -59,13 +58,14 @@ final class LogState {
   private @Nullable Supplier<byte[]> pendingCapture;
 
   LogState() {
-    this(LogPosition.EMPTY_LOG, new IdempotencyTable());
+    this(LogPosition.EMPTY_LOG, _ -> null);
   }
 
-  private LogState(LogPosition position, IdempotencyTable keys) {
+  private LogState(LogPosition position, LegacyKeyReader.BlockSource keyBlocks) {
     this.position = position;
-    sessions = new SessionTable(keys);
-    modules = List.of(columns, epochs, sessions, drop, times, writers);
+    keys = new IdempotencyTable(keyBlocks);
+    sessions = new SessionTable(keys.getLegacyReader());
+    modules = List.of(keys, columns, epochs, sessions, drop, times, writers);
     for (BucketStateModule module : modules) {
       for (int kind : module.getRecordKinds()) {
         checkState(modulesByRecordKind[kind] == null, "record kind %s has two modules", kind);
@@ -96,17 +96,12 @@ final class LogState {
     return times.getUnreliableTimes();
   }
 
-  /** Returns the cluster time of the last entry, or a lower bound, if either is known. */
-  OptionalLong findEntryTimeMicros() {
-    return times.findEntryTimeMicros(position);
-  }
-
-  EntryGaps getEntryGaps() {
-    return entryGaps;
-  }
-
   WriterTable getWriters() {
     return writers;
+  }
+
+  IdempotencyTable getKeys() {
+    return keys;
   }
 
   SessionTable getSessions() {
@@ -137,36 +132,32 @@ final class LogState {
       applyRecords(records, describeEntry(payload, nowNanos));
       moduleIndex = index;
     }
-    entryGaps.recordEntry(findEntryTimeMicros(), nowNanos);
     return true;
   }
 
   /**
    * Encodes the state for a replica whose log continues after {@code start}, which is at or before
    * the position.
-   *
-   * @param durableKeyBlock the number up to which key blocks are named instead of included
    */
-  void write(LogPosition start, long durableKeyBlock, ByteWriter output) {
+  void write(LogPosition start, ByteWriter output) {
     output.writeByte(FORMAT_VERSION);
     start.write(output);
-    sessions.getKeys().write(durableKeyBlock, output);
-    output.writeVarLong(moduleIndex);
     modules.forEach(module -> module.writeSnapshot(output));
+    output.writeVarLong(moduleIndex);
   }
 
   /**
    * Returns what {@link #write} would encode now. The encoding, whose cost grows with the sessions,
    * is deferred until the result is read or the next entry is applied.
    */
-  Supplier<byte[]> capture(long durableKeyBlock) {
+  Supplier<byte[]> capture() {
     encodePendingCapture();
     pendingCapture =
         Suppliers.memoize(
             () -> {
               pendingCapture = null;
               var output = new ByteWriter(1024);
-              write(position, durableKeyBlock, output);
+              write(position, output);
               return output.toByteArray();
             });
     return pendingCapture;
@@ -178,13 +169,9 @@ final class LogState {
     }
   }
 
-  static LogState read(ByteReader input, KeyStore.BlockSource keyBlocks) {
+  static LogState read(ByteReader input, LegacyKeyReader.BlockSource keyBlocks) {
     int version = readVersion(input);
-    LogPosition position = LogPosition.read(input);
-    IdempotencyTable keys =
-        version >= 4 ? IdempotencyTable.read(input, keyBlocks) : new IdempotencyTable();
-    var state = new LogState(position, keys);
-    state.moduleIndex = version >= 6 ? input.readVarLong() : 0;
+    var state = new LogState(LogPosition.read(input), keyBlocks);
     for (BucketStateModule module : state.modules) {
       module.readSnapshot(input, version);
       if (version < 6 && module == state.epochs) {
@@ -193,6 +180,8 @@ final class LogState {
     }
     if (version == 5) {
       state.epochs.readCommonEndOffset(input);
+    } else if (version >= 6) {
+      state.moduleIndex = input.readVarLong();
     }
     return state;
   }
@@ -203,7 +192,7 @@ final class LogState {
     return LogPosition.read(input);
   }
 
-  /** Returns the key blocks that {@code encoded}, which may be empty, names. */
+  /** Returns the key pages that {@code encoded}, which may be empty, names. */
   static KeyManifest readManifest(byte[] encoded) {
     if (encoded.length == 0) {
       return KeyManifest.EMPTY;
@@ -212,20 +201,6 @@ final class LogState {
     int version = readVersion(input);
     LogPosition unused = LogPosition.read(input);
     return version >= 4 ? KeyManifest.read(input) : KeyManifest.EMPTY;
-  }
-
-  /** Returns {@code encoded}, which may be empty, with the key blocks that it names included. */
-  static byte[] includeKeyBlocks(byte[] encoded, KeyStore.BlockSource keyBlocks) {
-    if (readManifest(encoded).numbers().isEmpty()) {
-      return encoded;
-    }
-    var input = new ByteReader(encoded);
-    LogPosition unused = readPosition(input);
-    var output = new ByteWriter();
-    output.writeBytes(encoded, 0, input.getPosition());
-    IdempotencyTable.includeBlocks(input, keyBlocks, output);
-    output.writeBytes(encoded, input.getPosition(), input.getRemaining());
-    return output.toByteArray();
   }
 
   @CanIgnoreReturnValue

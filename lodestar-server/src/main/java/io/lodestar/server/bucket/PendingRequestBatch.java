@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.server.bucket.idempotency.KeySearch;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.bucket.session.SessionOverlay;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +18,7 @@ final class PendingRequestBatch {
 
   final Responder responder;
   final long startNanos;
-  WriteRequestBatch batch;
+  final WriteRequestBatch batch;
 
   /** Null until the request batch is admitted. */
   SessionOverlay.@Nullable ActiveSession session;
@@ -33,6 +34,8 @@ final class PendingRequestBatch {
   /** The end of the last write that has cost a disk read. */
   int readEndPosition;
 
+  private @Nullable KeySearch keySearch;
+
   PendingRequestBatch(Responder responder, WriteRequestBatch batch, long startNanos) {
     this.responder = responder;
     this.batch = batch;
@@ -45,6 +48,14 @@ final class PendingRequestBatch {
   boolean isExpired(long nowNanos) {
     return (session == null || !batch.hasIdempotencyKey())
         && batch.isExpired(position < readEndPosition ? nowNanos - READ_GRACE_NANOS : nowNanos);
+  }
+
+  /** Returns the search for the batch's idempotency key, which outlasts its waits. */
+  KeySearch getKeySearch() {
+    if (keySearch == null) {
+      keySearch = new KeySearch(batch.sessionId(), batch.sessionStamp());
+    }
+    return keySearch;
   }
 
   /** Points {@code reader} at the sized writes from {@code startPosition} on. */

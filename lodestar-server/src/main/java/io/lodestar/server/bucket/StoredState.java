@@ -3,7 +3,7 @@ package io.lodestar.server.bucket;
 import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.server.bucket.idempotency.KeyStore;
+import io.lodestar.server.bucket.idempotency.LegacyKeyReader;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,8 @@ record StoredState(
   }
 
   /** Returns the encoding of the state as it is now; see {@link LogState#capture}. */
-  Supplier<byte[]> capture(long durableKeyBlock) {
-    Supplier<byte[]> encodedLogState = logState.capture(durableKeyBlock);
+  Supplier<byte[]> capture() {
+    Supplier<byte[]> encodedLogState = logState.capture();
     var trailer = new ByteWriter();
     hotLogIndex.write(trailer);
     trailer.writeLong(indexedOffset);
@@ -36,7 +36,7 @@ record StoredState(
     return () -> Bytes.concat(encodedLogState.get(), trailer.toByteArray());
   }
 
-  static StoredState decode(byte[] encoded, KeyStore.BlockSource keyBlocks) {
+  static StoredState decode(byte[] encoded, LegacyKeyReader.BlockSource keyBlocks) {
     ByteReader input = new ByteReader(encoded);
     return new StoredState(
         LogState.read(input, keyBlocks),

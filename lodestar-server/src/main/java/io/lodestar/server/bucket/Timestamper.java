@@ -37,10 +37,6 @@ final class Timestamper {
       entry.addUnreliableTimes(times);
       loggedTimes = times;
     }
-    if (now.verified() && times.hasOpenRange()) {
-      // The timestamp may be ahead, and then cannot show the next leader an outage.
-      entry.addClusterTime(now.micros());
-    }
     return entry.seal(now.micros());
   }
 

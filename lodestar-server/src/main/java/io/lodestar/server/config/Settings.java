@@ -153,7 +153,7 @@ public final class Settings {
           "session.timeout",
           ofDuration("1s"),
           "10m",
-          "How long a bucket keeps the results of an idle client's writes, to answer its retries.");
+          "How long a bucket keeps the results of an idle client's writes, to answer its retries, and the result of an idempotency key after its creation.");
 
   // Security
 

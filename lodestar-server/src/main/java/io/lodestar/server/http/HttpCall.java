@@ -55,13 +55,6 @@ public final class HttpCall {
     }
   }
 
-  /**
-   * Returns the earliest {@link System#nanoTime} at which the request may have reached this host.
-   */
-  public long getMinArrivalNanos() {
-    return exchange.getMinArrivalNanos();
-  }
-
   public String getMethod() {
     return exchange.getMethod();
   }

@@ -9,7 +9,6 @@ import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -20,9 +19,7 @@ import java.net.SocketTimeoutException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,7 +28,6 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSession;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one virtual thread read and write a channel's HTTP messages with blocking calls.
@@ -43,49 +39,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   /** The head and the body of a small request do not pause reading. */
   private static final int MAX_QUEUED_COUNT = 2;
 
-  /**
-   * A client holds its first request back during the TLS handshake, for which Netty allows this.
-   */
-  private static final long MAX_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private static final int CHECKS_PER_TIMEOUT = 12;
 
   private final Channel channel;
   private final ConnectionLimiter limiter;
   private final Duration timeout;
-  private final ArrivalClock arrivalClock;
 
-  /**
-   * The unread requests arrived after this mark. Used on the event loop, like the next two fields.
-   */
-  private ArrivalClock.Mark emptyMark;
-
-  /** From when an idle loop shows that the socket is empty. Null while reading is paused. */
-  private @Nullable Long readingNanos = System.nanoTime() + MAX_HANDSHAKE_NANOS;
-
-  private boolean tracksBacklog;
-
-  /** The earliest arrival time of each queued request. */
-  private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
-
-  /** Guards {@link #messages}, {@link #pauses} and {@link #inputEnded}. */
+  /** Guards {@link #messages} and {@link #inputEnded}. */
   private final ReentrantLock inputLock = new ReentrantLock();
 
   private final Condition inputChanged = inputLock.newCondition();
   private final ArrayDeque<HttpObject> messages = new ArrayDeque<>();
-  private final ReadPauses pauses = new ReadPauses();
   private boolean inputEnded;
   private long responseBytes;
 
-  HttpConnection(
-      Channel channel,
-      ConnectionLimiter limiter,
-      Duration timeout,
-      ArrivalClock arrivalClock,
-      long minConnectNanos) {
-    emptyMark = arrivalClock.markConnection(minConnectNanos);
-
-    this.arrivalClock = arrivalClock;
+  HttpConnection(Channel channel, ConnectionLimiter limiter, Duration timeout) {
     this.channel = channel;
     this.limiter = limiter;
     this.timeout = timeout;
@@ -162,11 +130,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     }
   }
 
-  /** Returns the earliest time at which the request just read may have arrived. */
-  long takeArrivalNanos() {
-    return arrivalNanos.remove();
-  }
-
   /** Returns once the socket has taken {@code message}. A failure closes the connection. */
   void writeMessage(HttpObject message) throws IOException {
     limiter.startWait(channel, System.nanoTime());
@@ -215,20 +178,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
         ReferenceCountUtil.release(message);
         return;
       }
-      if (message instanceof HttpRequest) {
-        ArrivalClock.Mark idleMark = arrivalClock.getIdleMark();
-        if (readingNanos != null && idleMark.nanos() - readingNanos > 0) {
-          advanceEmptyMark(idleMark);
-        }
-        arrivalNanos.add(arrivalClock.getMinArrivalNanos(emptyMark, pauses.getWaitNanos()));
-        startBacklogTracker();
-      }
       messages.add((HttpObject) message);
       if (messages.size() > MAX_QUEUED_COUNT) {
         channel.config().setAutoRead(false);
-        pauses.startPause(System.nanoTime());
       }
-      readingNanos = channel.config().isAutoRead() ? System.nanoTime() : null;
       inputChanged.signalAll();
     } finally {
       inputLock.unlock();
@@ -253,51 +206,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     var unused = channel.close();
   }
 
-  /** Follows the first request, since the reads of a TLS handshake do not date the requests. */
-  private void startBacklogTracker() {
-    if (!tracksBacklog) {
-      tracksBacklog = true;
-      channel
-          .pipeline()
-          .addFirst(
-              new BacklogTracker(
-                  arrivalClock::createMark,
-                  () -> channel.config().getOption(ChannelOption.SO_RCVBUF),
-                  this::advanceEmptyMark,
-                  this::recordRead));
-    }
-  }
-
-  private void advanceEmptyMark(ArrivalClock.Mark mark) {
-    inputLock.lock();
-    try {
-      if (mark.nanos() - emptyMark.nanos() > 0) {
-        emptyMark = mark;
-        pauses.discardDelaysBefore(mark.nanos());
-      }
-    } finally {
-      inputLock.unlock();
-    }
-  }
-
   private SocketChannel getSocketChannel() {
     return (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch();
-  }
-
-  private void recordRead(int byteCount, boolean isShort) throws IOException {
-    int unreadByteCount = isShort ? 0 : getSocketChannel().socket().getInputStream().available();
-    inputLock.lock();
-    try {
-      pauses.recordRead(byteCount, unreadByteCount);
-    } finally {
-      inputLock.unlock();
-    }
   }
 
   private HttpObject takeMessage(long deadlineNanos) throws IOException, InterruptedException {
     inputLock.lock();
     try {
-      pauses.recordProgress(System.nanoTime());
       while (messages.isEmpty()) {
         long remainingNanos = deadlineNanos - System.nanoTime();
         if (inputEnded) {
@@ -308,24 +223,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
         inputChanged.awaitNanos(remainingNanos);
       }
       HttpObject message = messages.remove();
-      // A pause that lasted while this request is served would count as the next one's age.
       if (messages.isEmpty() && !inputEnded && !channel.config().isAutoRead()) {
-        pauses.endPause(System.nanoTime());
         channel.config().setAutoRead(true);
-        channel.eventLoop().execute(this::recordResumption);
       }
       return message;
-    } finally {
-      inputLock.unlock();
-    }
-  }
-
-  private void recordResumption() {
-    inputLock.lock();
-    try {
-      if (readingNanos == null && channel.config().isAutoRead()) {
-        readingNanos = System.nanoTime();
-      }
     } finally {
       inputLock.unlock();
     }

@@ -43,7 +43,6 @@ final class HttpExchange implements AutoCloseable {
   private final HttpRequest request;
   private final RequestDrainer drainer;
   private final long startNanos = System.nanoTime();
-  private final long minArrivalNanos;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private @Nullable URI uri;
   private boolean isMalformed;
@@ -57,7 +56,6 @@ final class HttpExchange implements AutoCloseable {
     this.drainer = drainer;
     this.connection = connection;
     this.request = request;
-    minArrivalNanos = connection.takeArrivalNanos();
   }
 
   /** Waits for the head of the connection's next request. */
@@ -100,10 +98,6 @@ final class HttpExchange implements AutoCloseable {
   void checkHead() {
     checkSyntax(request);
     connection.checkHeadBytes();
-  }
-
-  long getMinArrivalNanos() {
-    return minArrivalNanos;
   }
 
   String getMethod() {

@@ -5,8 +5,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -17,12 +15,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,20 +37,16 @@ final class HttpListener implements AutoCloseable {
   /** A stream position in a URL names every bucket. */
   private static final int MAX_REQUEST_LINE_BYTES = 384 << 10;
 
-  private static final AttributeKey<Long> MIN_CONNECT_NANOS =
-      AttributeKey.valueOf(HttpListener.class, "minConnectNanos");
-
   interface ExchangeHandler {
     /** Sends the response. An exception closes the connection without completing it. */
     void serveExchange(HttpExchange exchange) throws IOException;
   }
 
-  private final ArrivalClock arrivals = new ArrivalClock();
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
           new DefaultThreadFactory("http", /* daemon= */ true),
-          NioIoHandler.newFactory(SelectorProvider.provider(), () -> arrivals));
+          NioIoHandler.newFactory());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final @Nullable SslContext tls;
   private final ConnectionLimiter limiter;
@@ -78,7 +70,6 @@ final class HttpListener implements AutoCloseable {
     this.drainer = drainer;
     this.clientTimeout = clientTimeout;
     this.handler = handler;
-    arrivals.startStallDetectors(loops);
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loops)
@@ -89,16 +80,6 @@ final class HttpListener implements AutoCloseable {
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(512, 2048, MAX_READ_BYTES))
-            .handler(
-                new ChannelInboundHandlerAdapter() {
-                  @Override
-                  public void channelRead(ChannelHandlerContext context, Object accepted) {
-                    ((Channel) accepted)
-                        .attr(MIN_CONNECT_NANOS)
-                        .set(arrivals.getMinArrivalNanos(arrivals.getIdleMark()));
-                    context.fireChannelRead(accepted);
-                  }
-                })
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -148,9 +129,7 @@ final class HttpListener implements AutoCloseable {
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_READ_BYTES),
             byteCount -> limiter.addHeadBytes(channel, byteCount));
-    var connection =
-        new HttpConnection(
-            channel, limiter, clientTimeout, arrivals, channel.attr(MIN_CONNECT_NANOS).get());
+    var connection = new HttpConnection(channel, limiter, clientTimeout);
     channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
     executor.execute(() -> serveConnection(connection, decoder));
   }

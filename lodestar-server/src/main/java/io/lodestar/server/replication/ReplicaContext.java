@@ -179,7 +179,7 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
-  public byte[] exportSnapshot(byte[] stored) {
+  public byte @Nullable [] exportSnapshot(byte[] stored) {
     return replica.getStateMachine().exportSnapshot(stored);
   }
 

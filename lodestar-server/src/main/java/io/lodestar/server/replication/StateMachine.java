@@ -78,8 +78,11 @@ public interface StateMachine {
     return null;
   }
 
-  /** Returns the snapshot {@code stored} at the log start, with all that it leaves on this disk. */
-  default byte[] exportSnapshot(byte[] stored) {
+  /**
+   * Returns the snapshot {@code stored} at the log start, with all that it leaves on this disk, or
+   * null while that is being read. The follower then asks again.
+   */
+  default byte @Nullable [] exportSnapshot(byte[] stored) {
     return stored;
   }
 

@@ -140,11 +140,9 @@ final class RequestDispatcher {
         bucket.runAfterElection(() -> submitBatches(client, List.of(batch)));
       } else if (isWalFull && bucket.isLeader()) {
         overloadRefusalCount++;
-        bucket.renewKey(batch);
         client.refuseBatch(batch, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
       } else if (memorySampler.getLogIndexes().isFull() && bucket.isLeader()) {
         overloadRefusalCount++;
-        bucket.renewKey(batch);
         client.refuseBatch(
             batch,
             Refusal.OVERLOADED,

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.KeyHorizonRpcs;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
@@ -29,8 +30,8 @@ import io.lodestar.server.bucket.EvaluationWorkspace;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.RequestMetrics;
+import io.lodestar.server.bucket.idempotency.KeyBudget;
 import io.lodestar.server.clock.ClusterClock;
-import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.RaftPlacements;
 import io.lodestar.server.replication.ReplicaHost;
@@ -75,8 +76,6 @@ public final class Shard {
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
   private final MemorySampler memorySampler;
-  private final StallDetector stalls;
-  private EventLoop.Timer stallTimer;
   private long metadataVersion = -1;
   private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
@@ -109,9 +108,8 @@ public final class Shard {
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     rpcServer.register(NodeRpcs.CONFIRM_LEADER, (request, _) -> confirmLeader(request));
+    rpcServer.register(KeyHorizonRpcs.KEY_HORIZON, (request, _) -> commitKeyHorizon(request));
     MemoryBudget memory = options.memory();
-    stalls = new StallDetector(loop::getNanoTime);
-    stallTimer = loop.schedule(StallDetector.TICK_NANOS, this::tickStallDetector);
     memorySampler =
         new MemorySampler(
             loop, index, buckets.values(), memory, self.shardCount(), options.maxWalBytes());
@@ -120,7 +118,6 @@ public final class Shard {
         new BucketContext(
             loop,
             clock,
-            stalls,
             wal,
             index,
             listeners,
@@ -129,7 +126,9 @@ public final class Shard {
             new EvaluationMemory(loop, memory, self.shardCount()),
             memorySampler::getSessionLimits,
             new EvaluationWorkspace(),
-            memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, self.shardCount()),
+            new KeyBudget(
+                memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, self.shardCount()),
+                options.maxWalBytes() / 2),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
@@ -295,7 +294,6 @@ public final class Shard {
     closed = true;
     retention.close();
     memorySampler.close();
-    stallTimer.cancel();
     List.copyOf(buckets.values()).forEach(Bucket::close);
     buckets.clear();
     host.close();
@@ -344,6 +342,20 @@ public final class Shard {
               });
     }
     return requireLeader(request, confirmation);
+  }
+
+  private CompletableFuture<KeyHorizonRpcs.KeyHorizon> commitKeyHorizon(
+      KeyHorizonRpcs.KeyHorizonRequest request) {
+    Bucket bucket = buckets.get(request.groupId());
+    // The caller's permission was checked for the name.
+    if (bucket == null
+        || !bucket.getTable().uuid().equals(request.tableUuid())
+        || !bucket.getTable().name().equals(request.table())) {
+      throw new RpcException(
+          RpcError.NOT_LEADER,
+          "this shard does not serve bucket " + GroupIds.format(request.groupId()));
+    }
+    return bucket.commitKeyHorizon(request.isReset()).thenApply(KeyHorizonRpcs.KeyHorizon::new);
   }
 
   private static CompletableFuture<Empty> requireLeader(
@@ -405,7 +417,7 @@ public final class Shard {
 
   /** As after damage to its log, the replica is then rebuilt from its peers. */
   private void discardIfKeysAreLost(long groupId) {
-    if (!Bucket.hasKeyBlocks(context, groupId, host.readStoredLogStart(groupId))) {
+    if (!Bucket.hasKeyPages(context, groupId, host.readStoredLogStart(groupId))) {
       LOG.error(
           "Bucket {} has lost idempotency keys and will be rebuilt", GroupIds.format(groupId));
       host.deleteGroup(groupId);
@@ -468,10 +480,5 @@ public final class Shard {
             ? metadata.findPlacement(groupId)
             : null;
     return placement != null && placement.isHostedBy(self.id());
-  }
-
-  private void tickStallDetector() {
-    stalls.recordTick();
-    stallTimer = loop.schedule(StallDetector.TICK_NANOS, this::tickStallDetector);
   }
 }

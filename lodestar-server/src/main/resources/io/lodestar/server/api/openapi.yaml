@@ -48,10 +48,11 @@ paths:
         - name: Idempotency-Key
           in: header
           description: >
-            Identifies one write of this caller. A repetition, on any node, has no effect and gets
-            the original result; a different write gets status 400. The key is remembered by the row's bucket
-            until it has been unused for the server's session.timeout. A key whose result may have been
-            lost with a node gets status 504, and is not applied again.
+            Identifies one write of this caller, and states its creation time: a UUIDv7, or TIME/NAME such as
+            2027-01-10T08:30:00Z/order-1041. It must be the same on every retry. A repetition, on any node,
+            has no effect and gets the original result; a different write gets status 400. The row's bucket
+            remembers the key for the server's session.timeout after that time. A key whose result may have
+            expired or been lost with a node gets status 504, and is not applied again.
           schema: {type: string, minLength: 1, maxLength: 255}
       requestBody:
         required: true

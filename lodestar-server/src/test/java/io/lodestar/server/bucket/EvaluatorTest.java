@@ -130,8 +130,8 @@ class EvaluatorTest {
     evaluate(write.toByteArray());
     commitAll();
     var expected = new ByteWriter();
-    state.write(state.getPosition(), 0, expected);
-    var captured = state.capture(0);
+    state.write(state.getPosition(), expected);
+    var captured = state.capture();
 
     evaluate(write.toByteArray());
     sealEntry();
@@ -270,8 +270,7 @@ class EvaluatorTest {
 
   private void evaluate(byte[] write) {
     entry.startSession(
-        new WriteRequestBatch(
-            0, 0, 0, 1, 1, 0, 0, 0, 0, 0, sequence, 1, write, 0, 0, Long.MAX_VALUE),
+        new WriteRequestBatch(0, 0, 0, 1, 1, 0, 0, sequence, 1, write, 0, 0, Long.MAX_VALUE),
         sequence++);
     boolean evaluated = false;
     while (!evaluated) {
@@ -314,7 +313,7 @@ class EvaluatorTest {
       applyEntry();
     }
     byte[] stored =
-        new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0, null).capture(0).get();
-    return StoredState.decode(stored, _ -> List.of()).logState().getSessions().find(1);
+        new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0, null).capture().get();
+    return StoredState.decode(stored, _ -> null).logState().getSessions().find(1);
   }
 }

@@ -59,7 +59,7 @@ class HotLogTest {
 
   @Test
   void compactionDuringSearchReturnsBelowHotLog() {
-    hotLog.cut(state.getPosition(), 0);
+    hotLog.cut(state.getPosition());
     walRead.complete(null);
 
     assertThat(searchResult).isCompletedWithValue(Changelog.BELOW_HOT_LOG);

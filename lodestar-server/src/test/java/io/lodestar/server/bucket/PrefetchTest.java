@@ -14,10 +14,12 @@ import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.idempotency.KeyBudget;
+import io.lodestar.server.bucket.idempotency.KeyPages;
+import io.lodestar.server.bucket.idempotency.KeyStore;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.server.clock.ClusterClock;
-import io.lodestar.server.concurrent.StallDetector;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.BucketIndex.ProbeResult;
@@ -66,7 +68,6 @@ class PrefetchTest {
         new BucketContext(
             loop,
             new ClusterClock(loop),
-            new StallDetector(loop::getNanoTime),
             createStub(Wal.class),
             createStub(ShardIndex.class),
             createStub(ChangelogListener.class),
@@ -75,7 +76,7 @@ class PrefetchTest {
             new EvaluationMemory(loop, memory, 1),
             () -> SessionLimits.MAX,
             new EvaluationWorkspace(),
-            memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1),
+            new KeyBudget(memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1), Long.MAX_VALUE),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             Long.MAX_VALUE);
@@ -86,7 +87,15 @@ class PrefetchTest {
         new BucketRows(
             context, index, StoredState.ofEmptyBucket(), createStub(Changelog.class), () -> {});
     rows.updateReadiness();
-    return new BucketLeader(context, createStub(Replica.class), new LogState(), rows, TABLE, 0);
+    var state = new LogState();
+    var keyStore =
+        new KeyStore(
+            loop,
+            new KeyPages(loop, context.wal(), 0),
+            context.keyBudget(),
+            Long.MAX_VALUE,
+            state.getKeys());
+    return new BucketLeader(context, createStub(Replica.class), state, keyStore, rows, TABLE, 0);
   }
 
   private Object callIndex(Method method, Object[] arguments) {
@@ -119,9 +128,6 @@ class PrefetchTest {
             1,
             1,
             1,
-            0,
-            0,
-            0,
             0,
             0,
             firstId,

@@ -7,32 +7,25 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.memory.MemoryAccount;
-import io.lodestar.core.memory.MemoryBudget;
-import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.server.bucket.idempotency.IdempotencyTable;
-import io.lodestar.server.bucket.idempotency.KeyResult;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.log.EpochStart;
 import io.lodestar.server.bucket.request.RequestRefusal;
 import io.lodestar.server.bucket.request.Responder;
-import io.lodestar.server.bucket.session.KeyExpiry;
 import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.server.bucket.session.SessionOverlay;
 import io.lodestar.server.bucket.session.SessionTable;
 import io.lodestar.server.replication.Replica;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SessionOverlayTest {
-  private static final Schema SCHEMA = Schema.parse("id BIGINT", "id");
   private static final long NOW_MICROS = 1_000_000_000;
   private static final String LONG_MESSAGE = "x".repeat(2000);
   private static final long NOW_NANOS = 5_000;
@@ -40,11 +33,7 @@ class SessionOverlayTest {
   private final LogState state = new LogState();
   private final EntryBuilder entry = new EntryBuilder(state.getPosition());
   private final SessionOverlay sessions =
-      new SessionOverlay(
-          state.getSessions(),
-          () -> SessionLimits.MAX,
-          new MemoryBudget(1 << 30).openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1),
-          new KeyExpiry(state.getSessions(), () -> NOW_NANOS, 1000));
+      new SessionOverlay(state.getSessions(), () -> SessionLimits.MAX);
 
   @Test
   void onlyTheNextSequenceOrAConfirmedGapIsAdmitted() {
@@ -64,28 +53,11 @@ class SessionOverlayTest {
     assertThat(checkBatch(unapplied, NOW_MICROS)).isNull();
     assertThat(sessions.admit(unapplied, entry).nextSequence).isZero();
 
-    RequestRefusal refusal = sessions.check(newBatch(100_001, 500, 0, 0), SCHEMA, NOW_MICROS);
+    RequestRefusal refusal = sessions.check(newBatch(100_001, 500, 0, 0), NOW_MICROS);
 
     assertThat(refusal.refusal()).isEqualTo(Refusal.OVERLOADED);
     assertThat(refusal.message()).contains("100000 sessions");
     assertThat(checkBatch(newBatch(1, 500, 1, 1), NOW_MICROS)).isNull();
-  }
-
-  @Test
-  void otherFingerprintIsRefusedBeforeAndAfterCommit() {
-    var first =
-        new WriteRequestBatch(
-            0, 0, 0, 1, 500, 6, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0, Long.MAX_VALUE);
-    var other =
-        new WriteRequestBatch(
-            0, 0, 0, 1, 500, 10, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0, Long.MAX_VALUE);
-    SessionOverlay.ActiveSession active = sessions.admit(first, entry);
-    assertThat(checkBatch(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
-    commitWrite(first);
-    sessions.answerBatch(
-        first, active, Reflection.newProxy(Responder.class, (_, _, _) -> new ByteWriter()));
-    assertThat(checkBatch(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
-    assertThat(checkBatch(first, NOW_MICROS)).isNull();
   }
 
   @Test
@@ -121,6 +93,20 @@ class SessionOverlayTest {
   }
 
   @Test
+  void lostSessionOfClientWhoseClockIsAheadCannotOpen() {
+    entry.addEpoch(new EpochStart(1, 40, false, true, UnreliableTimes.NONE, OptionalLong.empty()));
+    commitEntry();
+    LogState decoded = LogState.read(new ByteReader(state.capture().get()), _ -> null);
+    var overlay = new SessionOverlay(decoded.getSessions(), () -> SessionLimits.MAX);
+    long laterMicros = 3 * NOW_MICROS;
+
+    assertThat(overlay.check(newBatch(1, 2 * NOW_MICROS, 0, 0), laterMicros).refusal())
+        .isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(overlay.check(newBatch(2, overlay.getNewStamp(laterMicros), 0, 0), laterMicros))
+        .isNull();
+  }
+
+  @Test
   void entryOfAnotherLogIsNoSuccessor() {
     EntryBuilder otherLog = new EntryBuilder(state.getPosition());
     assertThat(Entries.isSuccessor(state.getPosition(), otherLog.seal(1))).isTrue();
@@ -129,7 +115,7 @@ class SessionOverlayTest {
   }
 
   @Test
-  void stateWithAllSessionsResultsKeysAndColumnsFitsIntoSnapshot() {
+  void stateWithAllSessionsResultsAndColumnsFitsIntoSnapshot() {
     entry.addSchema(
         Schema.parse(
                 IntStream.range(0, 1000)
@@ -139,12 +125,10 @@ class SessionOverlayTest {
             .getColumns());
     for (int id = 1; id <= 100_000; id++) {
       WriteRequestBatch batch =
-          new WriteRequestBatch(
-              0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0, Long.MAX_VALUE);
+          new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 6000, new byte[0], 0, 0, Long.MAX_VALUE);
       if (checkBatch(batch, NOW_MICROS) != null) {
         batch =
-            new WriteRequestBatch(
-                0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0, Long.MAX_VALUE);
+            new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 32, new byte[0], 0, 0, Long.MAX_VALUE);
       }
       assertThat(checkBatch(batch, NOW_MICROS)).isNull();
       SessionOverlay.ActiveSession active = sessions.admit(batch, entry);
@@ -161,18 +145,12 @@ class SessionOverlayTest {
       assertThat(response.getLength()).as("a rejection with a message").isBetween(50, 600);
     }
     SessionTable table = state.getSessions();
-    for (long id = 1; table.getKeys().getByteCount() < IdempotencyTable.MAX_BYTES; id++) {
-      table.putKey(1, KeyResult.ofUnknownOutcome(id, 2), 500);
-      table.renewKey(1, KeyResult.ofUnknownOutcome(id, 2), 500);
-    }
 
-    byte[] snapshot = state.capture(0).get();
+    byte[] snapshot = state.capture().get();
     assertThat(table.getResultBytes()).isLessThan(100 << 20);
     assertThat(snapshot.length).isLessThan(Replica.MAX_STORED_SNAPSHOT_BYTES / 2);
-    SessionTable decoded = LogState.read(new ByteReader(snapshot), _ -> List.of()).getSessions();
+    SessionTable decoded = LogState.read(new ByteReader(snapshot), _ -> null).getSessions();
     assertThat(decoded.getResultBytes()).isEqualTo(table.getResultBytes());
-    assertThat(decoded.getKeyAges().getRenewedIds().equals(table.getKeyAges().getRenewedIds()))
-        .isTrue();
   }
 
   @Test
@@ -204,7 +182,7 @@ class SessionOverlayTest {
   }
 
   private Refusal checkBatch(WriteRequestBatch batch, long nowMicros) {
-    RequestRefusal refusal = sessions.check(batch, SCHEMA, nowMicros);
+    RequestRefusal refusal = sessions.check(batch, nowMicros);
     return refusal == null ? null : refusal.refusal();
   }
 
@@ -216,9 +194,6 @@ class SessionOverlayTest {
         0,
         sessionId,
         stamp,
-        0,
-        0,
-        0,
         0,
         confirmedSequence,
         sequence,

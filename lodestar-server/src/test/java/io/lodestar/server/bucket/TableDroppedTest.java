@@ -7,7 +7,6 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.log.EpochStart;
-import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -20,9 +19,9 @@ class TableDroppedTest {
     entry.addTableDropped();
     state.apply(1, entry.seal(1), 0);
     var encoded = new ByteWriter();
-    state.write(state.getPosition(), 0, encoded);
+    state.write(state.getPosition(), encoded);
 
-    LogState installed = LogState.read(new ByteReader(encoded.toByteArray()), _ -> List.of());
+    LogState installed = LogState.read(new ByteReader(encoded.toByteArray()), _ -> null);
     entry.addEpoch(new EpochStart(1, 5, false, true, UnreliableTimes.NONE, OptionalLong.empty()));
     installed.apply(2, entry.seal(2), 0);
 

@@ -73,13 +73,6 @@ final class ShardLink {
   private EventLoop.@Nullable Timer coalescingTimer;
   private int separatedTickCount;
 
-  /**
-   * A reading of the node's monotonic clock, which is valid for one connection, and its arrival.
-   */
-  private long nodeMillis = Long.MIN_VALUE;
-
-  private long nodeMillisArrivalNanos;
-
   ShardLink(Dispatcher dispatcher, ShardAddress address) {
     this.dispatcher = dispatcher;
     this.address = address;
@@ -126,21 +119,6 @@ final class ShardLink {
   long registerLookup(Lookup lookup) {
     dispatcher.activateLink(this);
     return responses.registerLookup(lookup);
-  }
-
-  void recordNodeTime(long millis) {
-    nodeMillis = millis;
-    nodeMillisArrivalNanos = loop.getNanoTime();
-  }
-
-  /**
-   * Returns a lower bound of the node's monotonic time, if the two clocks differ by at most 0.2%.
-   */
-  long getMinNodeMillis() {
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - nodeMillisArrivalNanos);
-    return nodeMillis == Long.MIN_VALUE
-        ? nodeMillis
-        : nodeMillis + elapsedMillis - elapsedMillis / 500;
   }
 
   int getTicksWithoutResult() {
@@ -204,7 +182,6 @@ final class ShardLink {
   }
 
   void disconnect(String reason) {
-    nodeMillis = Long.MIN_VALUE;
     if (channel != null) {
       channel.removeLink(this);
       channel = null;

@@ -3,14 +3,12 @@ package io.lodestar.client.internal.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.ErrorCode;
-import io.lodestar.client.ForwardedCall;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.CreditRequest;
-import io.lodestar.core.protocol.KeyIds;
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
-import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteRequestWriter;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
@@ -78,21 +76,12 @@ final class WriteQueue extends BucketQueue {
   private int epoch;
 
   private final long fingerprint;
-  private final long scopedKeyId;
-  private final boolean isRepetitionOnly;
+  private final boolean isKeyScoped;
   private long sessionId;
   private long sessionStamp;
 
   /** The monotonic time to which {@link #sessionStamp} corresponds. */
   private long stampNanos;
-
-  /**
-   * With an idempotency key: the start of the call, or the last time that the key was known to be
-   * new.
-   */
-  private long callStartNanos;
-
-  private long transmissionNanos;
 
   /**
    * The confirmed sequence of the last request batch. The bucket keeps the results from there on.
@@ -116,16 +105,13 @@ final class WriteQueue extends BucketQueue {
   WriteQueue(Dispatcher dispatcher, long id, WriteRequest first) {
     super(dispatcher, first.table, first.bucket);
     this.id = id;
-    KeyIds key = first.idempotencyKey;
+    KeyIdentity key = first.idempotencyKey;
     idempotent = key != null;
     fingerprint = first.fingerprint;
-    sessionId = key == null ? dispatcher.getLoop().getRandom().nextLong() : key.unscopedId();
-    scopedKeyId = key == null ? KeyIds.DERIVED : key.scopedId();
-    sessionStamp = dispatcher.getLoop().getCurrentTimeMicros();
+    sessionId = key == null ? dispatcher.getLoop().getRandom().nextLong() : key.id();
+    isKeyScoped = key != null && key.isScoped();
+    sessionStamp = key == null ? dispatcher.getLoop().getCurrentTimeMicros() : key.creationMillis();
     stampNanos = dispatcher.getLoop().getNanoTime();
-    ForwardedCall call = first.forwardedCall;
-    callStartNanos = call == null ? first.submissionNanos : call.startNanos();
-    isRepetitionOnly = call != null && call.isRepetitionOnly();
   }
 
   void add(WriteRequest write) {
@@ -134,7 +120,7 @@ final class WriteQueue extends BucketQueue {
       confirmationDue = false;
       hasUnorderedDeadlines = false;
       lastDeadlineNanos = write.deadlineNanos;
-      if (write.submissionNanos - stampNanos > STAMP_INTERVAL_NANOS) {
+      if (!idempotent && write.submissionNanos - stampNanos > STAMP_INTERVAL_NANOS) {
         moveStamp(write.submissionNanos);
       }
     } else if (write.deadlineNanos - lastDeadlineNanos >= 0) {
@@ -209,9 +195,6 @@ final class WriteQueue extends BucketQueue {
     confirmationDue = false;
     unsentSequence = Math.max(unsentSequence, sendSequence);
     sentConfirmedSequence = headSequence;
-    if (idempotent) {
-      transmissionNanos = dispatcher.getLoop().getNanoTime();
-    }
     credit.consume(CreditRequest.OVERHEAD_BYTES + byteCount);
     ByteWriter frame = frames.getWriteFrame();
     WriteRequestWriter.writeBatchHeader(
@@ -225,11 +208,7 @@ final class WriteQueue extends BucketQueue {
         sessionId,
         sessionStamp,
         fingerprint,
-        scopedKeyId,
-        isRepetitionOnly
-            ? WriteRequestBatch.REPETITION_ONLY_AGE
-            : TimeUnit.NANOSECONDS.toMillis(transmissionNanos - callStartNanos) + 1,
-        target.getMinNodeMillis(),
+        isKeyScoped,
         headSequence,
         firstSequence,
         count);
@@ -269,9 +248,6 @@ final class WriteQueue extends BucketQueue {
       long detail,
       String message) {
     long endSequence = Math.min(firstSequence + count, tailSequence);
-    if (refusal == Refusal.POSSIBLY_DELAYED) {
-      source.recordNodeTime(detail);
-    }
     if (refusal != Refusal.LEADERSHIP_LOST) {
       for (long sequence = Math.max(firstSequence, headSequence);
           sequence < endSequence;
@@ -293,13 +269,6 @@ final class WriteQueue extends BucketQueue {
       }
       requestSend();
     } else if (refusal != Refusal.SESSION_EXPIRED) {
-      if (idempotent
-          && refusal == Refusal.OVERLOADED
-          && detail == Refusal.NEW_KEY_DETAIL
-          && getWrite(headSequence).openTransmissionCount == 0) {
-
-        callStartNanos = transmissionNanos;
-      }
       if (refusal == Refusal.OVERLOADED
           && (detail == Refusal.SMALL_WINDOW_DETAIL
               || detail == Refusal.PROPORTIONAL_WINDOW_DETAIL)) {
@@ -466,12 +435,8 @@ final class WriteQueue extends BucketQueue {
     }
     sessionStamp = newStamp;
     stampNanos = dispatcher.getLoop().getNanoTime();
-    if (idempotent) {
-      tailSequence = 0;
-    } else {
-      // The new session continues the numbering, so a late response cannot match a moved write.
-      sessionId = dispatcher.getLoop().getRandom().nextLong();
-    }
+    // The new session continues the numbering, so a late response cannot match a moved write.
+    sessionId = dispatcher.getLoop().getRandom().nextLong();
     headSequence = tailSequence;
     unsentSequence = tailSequence;
     movable.forEach(this::add);

@@ -3,7 +3,6 @@ package io.lodestar.client.internal.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.ErrorCode;
-import io.lodestar.client.ForwardedCall;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.WriteCallback;
@@ -11,7 +10,7 @@ import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.protocol.KeyIds;
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
@@ -22,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One operation or atomic batch. */
 public final class WriteRequest extends Request {
-  final @Nullable KeyIds idempotencyKey;
+  final @Nullable KeyIdentity idempotencyKey;
   final long fingerprint;
-  @Nullable ForwardedCall forwardedCall;
   private final WriteCallback callback;
 
   /** Holds the operation at {@link #offset}. If it is null, {@link #operation} does. */
@@ -43,7 +41,7 @@ public final class WriteRequest extends Request {
   public WriteRequest(
       TableContext table,
       byte[] operation,
-      @Nullable KeyIds idempotencyKey,
+      @Nullable KeyIdentity idempotencyKey,
       WriteCallback callback) {
     super(table, getBucket(table.getInfo(), operation, 0), operation.length);
     OperationWriter.checkOperationLength(operation.length);
@@ -70,10 +68,6 @@ public final class WriteRequest extends Request {
     this.batch = batch;
     this.offset = offset;
     batch.retain();
-  }
-
-  public void setForwardedCall(ForwardedCall call) {
-    forwardedCall = call;
   }
 
   /** Appends the operation with its length. */

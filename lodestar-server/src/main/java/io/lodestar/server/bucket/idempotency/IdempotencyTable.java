@@ -1,317 +1,325 @@
 package io.lodestar.server.bucket.idempotency;
 
-import static java.util.Objects.requireNonNull;
+import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.storage.index.AddressTable;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.lodestar.core.protocol.KeyIdentity;
+import io.lodestar.server.bucket.log.AppliedEntry;
+import io.lodestar.server.bucket.log.BucketStateModule;
+import io.lodestar.server.bucket.log.Entries;
+import io.lodestar.server.bucket.log.EpochStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed idempotency keys of a bucket. Each use of a key appends a record, so the records
- * expire in their order, and a full block is stored once. It changes only through the log. See
- * journal/idempotency-keys.md.
+ * The committed idempotency keys of a bucket, and its <em>horizon</em>: every key that the bucket
+ * has evaluated is either in this table, or was created by that time. An unknown key above the
+ * horizon is therefore new.
+ *
+ * <p>The log raises the horizon of all replicas. One that lacks keys, for want of disk space or
+ * because a snapshot omitted them, raises its own further.
  */
-public final class IdempotencyTable {
-  /** Holds 1,800 uses a second for the default retention. See {@code KeyExpiry}. */
-  public static final int MAX_BYTES = 28 << 20;
+public final class IdempotencyTable implements BucketStateModule {
+  /** Segments grow with the table, so that a state repeats only a small part of any table. */
+  private static final int SEGMENT_LENGTH_DIVISOR = 16;
 
-  /** Blocks grow with the table, so that a state repeats only a small part of any table. */
-  private static final int BLOCK_LENGTH_DIVISOR = 16;
+  private static final int MIN_SEGMENT_BYTES = 512;
 
-  private static final int MIN_BLOCK_LENGTH = 96;
-  private static final long NO_INDEX = -1;
-  private static final int ORDINAL_MASK = (1 << (Integer.SIZE - 1 - KeyBlock.OFFSET_BITS)) - 1;
-  private static final int OFFSET_MASK = (1 << KeyBlock.OFFSET_BITS) - 1;
+  /** About 16,000 keys, which take a replica under a millisecond to seal. */
+  static final int MAX_SEGMENT_BYTES = 384 << 10;
 
-  /** Sizes the address table's segments so that growing one does not stall the loop. */
-  private static final long ADDRESS_TABLE_SCALE = 256 << 20;
+  private static final int BYTES_PER_SEGMENT = 96;
 
-  /** Receives the records of {@link #scanRecords}, and returns false to stop before this one. */
-  private interface RecordVisitor {
-    boolean visitRecord(int address, long index, KeyResult result);
+  private final LegacyKeyReader legacyReader;
+
+  /** The sealed segments, oldest first. Those that are stored precede the others. */
+  private final List<KeySegment> segments = new ArrayList<>(0);
+
+  private @Nullable OpenKeySegment openSegment;
+
+  /** The ordinal of the first segment. It counts those that were removed. */
+  private long firstOrdinal;
+
+  private long sealedBytes;
+  private long horizonMillis;
+
+  /** The keys up to this time may be removed. A loss puts the horizon above it. */
+  private long expiredMillis;
+
+  /** The last entry of this epoch that holds a key. */
+  private long lastKeyIndex;
+
+  /** The last entry of this epoch that the log itself shows to be committed. */
+  private long committedIndex;
+
+  private boolean isChanged = true;
+
+  /** {@code legacyBlocks} resolves the blocks that a state of format 4 or 5 names. */
+  public IdempotencyTable(LegacyKeyReader.BlockSource legacyBlocks) {
+    legacyReader = new LegacyKeyReader(this, legacyBlocks);
   }
 
-  private final List<KeyBlock> blocks = new ArrayList<>();
+  public LegacyKeyReader getLegacyReader() {
+    return legacyReader;
+  }
 
-  /** Points at the newest record of each key. Null while there is none, to save its memory. */
-  private @Nullable AddressTable addresses;
+  /** Returns the horizon, which is 0 while no key is forgotten. */
+  public long getHorizonMillis() {
+    return horizonMillis;
+  }
 
-  private int firstOrdinal;
+  @Override
+  public int[] getRecordKinds() {
+    return IntStream.concat(
+            IntStream.of(Entries.KEY, Entries.KEY_HORIZON, Entries.COMMIT),
+            LegacyKeyReader.listRecordKinds())
+        .toArray();
+  }
 
-  /** The first record of the first block that has not expired. */
-  private int headOffset = KeyBlock.HEADER_LENGTH;
+  @Override
+  public void applyRecord(int kind, ByteReader input, AppliedEntry entry) {
+    switch (kind) {
+      case Entries.KEY -> {
+        long id = input.readLong();
+        long fingerprint = input.readLong();
+        long millis = input.readVarLong();
+        addKey(
+            entry.getIndex(), KeyResult.readLogged(id, fingerprint, input, entry), millis, millis);
+      }
+      case Entries.KEY_HORIZON -> {
+        long millis = input.readVarLong();
+        if (input.readBoolean()) {
+          resetHorizon(millis);
+        } else {
+          expiredMillis = Math.max(expiredMillis, millis);
+          raiseHorizon(millis);
+        }
+        isChanged = true;
+      }
+      case Entries.COMMIT -> setCommittedIndex(input.readVarLong());
+      default -> legacyReader.applyRecord(kind, input, entry);
+    }
+  }
 
-  private long byteCount;
+  /**
+   * After a loss or a restore, history can hold the changes of keys that this table lacks. None was
+   * created more than the greatest lead after its entry's timestamp, which this entry's is not
+   * below.
+   */
+  @Override
+  public void startEpoch(EpochStart start, AppliedEntry entry) {
+    if (start.keepsLog() && !start.mayLackEntries()) {
+      return;
+    }
+    sealSegment();
+    long lastCommittedIndex = start.keepsLog() ? lastKeyIndex : committedIndex;
+    segments.forEach(
+        segment -> segment.recordLoss(lastCommittedIndex, entry.position().endOffset()));
+    lastKeyIndex = 0;
+    committedIndex = 0;
+    raiseHorizon(
+        TimeUnit.MICROSECONDS.toMillis(entry.position().timestampMicros())
+            + KeyIdentity.MAX_LEAD_MILLIS);
+    isChanged = true;
+  }
 
-  /** The epoch in which the entry indexes are valid. */
-  private int epoch;
+  /** Starts with the {@link KeyManifest} of the segments that the store has synced. */
+  @Override
+  public void writeSnapshot(ByteWriter output) {
+    new KeyManifest(
+            LongArrayList.toList(
+                segments.stream()
+                    .takeWhile(segment -> segment.pages == null)
+                    .mapToLong(segment -> segment.lastNumber)))
+        .write(output);
+    output.writeVarInt(segments.size());
+    segments.forEach(segment -> segment.write(output));
+    output.writeBoolean(openSegment != null);
+    if (openSegment != null) {
+      openSegment.write(output);
+    }
+    output.writeVarLong(horizonMillis);
+    output.writeVarLong(expiredMillis);
+    output.writeVarLong(lastKeyIndex);
+    output.writeVarLong(committedIndex);
+  }
 
-  private long expiredIndex = NO_INDEX;
+  @Override
+  public void readSnapshot(ByteReader input, int stateVersion) {
+    if (stateVersion < 6) {
+      legacyReader.readTable(input, stateVersion);
+      return;
+    }
+    LongList numbers = KeyManifest.read(input).numbers();
+    for (int index = 0, count = input.readCount(); index < count; index++) {
+      addSegment(
+          KeySegment.read(
+              input, index < numbers.size() ? numbers.getLong(index) : KeySegment.NOT_STORED));
+    }
+    openSegment = input.readBoolean() ? OpenKeySegment.read(input) : null;
+    horizonMillis = input.readVarLong();
+    expiredMillis = input.readVarLong();
+    lastKeyIndex = input.readVarLong();
+    committedIndex = input.readVarLong();
+  }
 
-  List<KeyBlock> getBlocks() {
-    return blocks;
+  List<KeySegment> getSegments() {
+    return segments;
   }
 
   public boolean isEmpty() {
-    return blocks.isEmpty();
+    return segments.isEmpty() && openSegment == null;
   }
 
-  public long getByteCount() {
-    return byteCount;
+  long getExpiredMillis() {
+    return expiredMillis;
   }
 
+  /** Returns the greatest creation time of a key, or 0. */
+  long getMaxMillis() {
+    return Math.max(
+        segments.isEmpty() ? 0 : segments.getLast().runningMaxMillis,
+        openSegment == null ? 0 : openSegment.getMaxMillis());
+  }
+
+  /** Omits the pages that are not yet synced, which the WAL holds too. */
   long getMemoryBytes() {
-    return byteCount + (addresses == null ? 0 : addresses.getMemoryBytes());
+    return (long) BYTES_PER_SEGMENT * segments.size()
+        + (openSegment == null ? 0 : openSegment.getMemoryBytes());
   }
 
-  /** Returns the index of the last entry that used a key, or 0. */
-  public long getLastIndex() {
-    return blocks.isEmpty() ? 0 : blocks.getLast().getLastIndex();
+  /** Returns whether the entry of some key follows both {@code index} and the committed index. */
+  boolean hasKeyAfter(long index) {
+    return lastKeyIndex > Math.max(index, committedIndex);
   }
 
-  /** Returns whether every key in {@code block}, which may be of an earlier state, has expired. */
-  boolean hasExpired(KeyBlock block) {
-    return block.getEpoch() == epoch
-        ? block.getLastIndex() <= expiredIndex
-        : block.getEpoch() < epoch && expiredIndex != NO_INDEX;
+  /** Returns whether the keys or their expiry have changed since the last call. */
+  boolean takeChange() {
+    boolean wasChanged = isChanged;
+    isChanged = false;
+    return wasChanged;
   }
 
-  public @Nullable KeyResult find(long id) {
-    int slot = findSlot(id);
-    return slot == AddressTable.NOT_FOUND
-        ? null
-        : readResult(requireNonNull(addresses).getAddress(computeHash(id), slot));
+  /** Searches only the open segment, which has all keys of the entry that is being applied. */
+  @Nullable KeyResult findRecentResult(long id) {
+    return openSegment == null ? null : openSegment.findResult(id);
   }
 
-  /** Records that the entry {@code index} used a key. */
-  public void put(long index, KeyResult result) {
-    if (blocks.isEmpty() || blocks.getLast().isFull()) {
-      addBlock(new KeyBlock(epoch, index));
+  /** Returns the first segment from {@code minOrdinal} on that covers {@code millis}, or -1. */
+  long findOrdinal(long millis, long minOrdinal) {
+    int index = (int) Math.max(0, minOrdinal - firstOrdinal);
+    if (index >= segments.size() || segments.getLast().runningMaxMillis < millis) {
+      return -1;
     }
-    KeyBlock tail = blocks.getLast();
-    int offset =
-        tail.append(index, result, Math.max(MIN_BLOCK_LENGTH, byteCount / BLOCK_LENGTH_DIVISOR));
-    byteCount += tail.getLength() - offset;
-    link(result.id(), getAddress(blocks.size() - 1, offset));
+    for (int end = segments.size(); segments.get(index).runningMaxMillis < millis; ) {
+      int middle = (index + end) >>> 1;
+      if (segments.get(middle - 1).runningMaxMillis < millis) {
+        index = middle;
+      } else {
+        end = middle;
+      }
+    }
+    while (index < segments.size() && !segments.get(index).coversTime(millis)) {
+      index++;
+    }
+    return index < segments.size() ? firstOrdinal + index : -1;
   }
 
-  /** Returns the entry index of the oldest record's {@code count}-th successor, or of the last. */
-  public long findIndexAfter(int count) {
-    int[] remainingCount = {count};
-    int address = scanRecords((_, _, _) -> remainingCount[0]-- > 0);
-    return address == 0
-        ? getLastIndex()
-        : getBlock(address).readIndex(getBlock(address).openRecords(address & OFFSET_MASK));
+  KeySegment getSegment(long ordinal) {
+    return segments.get((int) (ordinal - firstOrdinal));
+  }
+
+  void addKey(long index, KeyResult result, long fromMillis, long toMillis) {
+    if (openSegment == null) {
+      openSegment = new OpenKeySegment(index);
+    }
+    openSegment.addKey(index, result, fromMillis, toMillis);
+    lastKeyIndex = index;
+    isChanged = true;
+  }
+
+  void setCommittedIndex(long index) {
+    checkState(
+        index >= committedIndex, "index=%s is below committedIndex=%s", index, committedIndex);
+    committedIndex = index;
+  }
+
+  void raiseHorizon(long millis) {
+    horizonMillis = Math.max(horizonMillis, millis);
+  }
+
+  void sealFullSegment(int maxSegmentBytes) {
+    if (openSegment != null
+        && openSegment.getLength()
+            >= Math.clamp(
+                sealedBytes / SEGMENT_LENGTH_DIVISOR, MIN_SEGMENT_BYTES, maxSegmentBytes)) {
+      sealSegment();
+    }
+  }
+
+  /** Returns how many of the first segments have only expired keys. */
+  int countExpiredSegments() {
+    int count = 0;
+    while (count < segments.size() && segments.get(count).getMaxMillis() <= expiredMillis) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Removes the open segment if it has only expired keys, and returns whether it did. */
+  boolean removeExpiredOpenSegment() {
+    boolean isExpired = openSegment != null && openSegment.getMaxMillis() <= expiredMillis;
+    if (isExpired) {
+      openSegment = null;
+    }
+    return isExpired;
+  }
+
+  /** Forgets the first {@code count} segments, and raises the horizon to their newest key. */
+  void removeSegments(int count) {
+    List<KeySegment> removed = segments.subList(0, count);
+    for (KeySegment segment : removed) {
+      raiseHorizon(segment.getMaxMillis());
+      sealedBytes -= segment.getByteCount();
+    }
+    removed.clear();
+    firstOrdinal += count;
+  }
+
+  private void sealSegment() {
+    if (openSegment != null) {
+      addSegment(openSegment.seal());
+      openSegment = null;
+    }
+  }
+
+  private void addSegment(KeySegment segment) {
+    segment.runningMaxMillis =
+        Math.max(
+            segment.getMaxMillis(), segments.isEmpty() ? 0 : segments.getLast().runningMaxMillis);
+    segments.add(segment);
+    sealedBytes += segment.getByteCount();
   }
 
   /**
-   * Lists up to {@code maxCount} keys that pass {@code idFilter}, and that no entry after {@code
-   * lastIndex} has used.
+   * Also gives up the keys that only a wrong clock admitted, which would raise the horizon again.
    */
-  public List<KeyResult> listKeys(long lastIndex, LongPredicate idFilter, int maxCount) {
-    List<KeyResult> keys = new ArrayList<>();
-    int unused =
-        scanRecords(
-            (address, index, result) -> {
-              if (index <= lastIndex
-                  && idFilter.test(result.id())
-                  && isNewest(result.id(), address)) {
-                keys.add(result);
-              }
-              return index <= lastIndex && keys.size() < maxCount;
-            });
-    return keys;
-  }
-
-  /** Forgets the keys that no entry after {@code lastIndex} has used. */
-  public void expire(long lastIndex) {
-    expiredIndex = Math.max(expiredIndex, lastIndex);
-    int headAddress =
-        scanRecords(
-            (address, index, result) -> {
-              if (index <= lastIndex) {
-                unlink(result.id(), address);
-              }
-              return index <= lastIndex;
-            });
-    if (headAddress == 0) {
-      removeAll();
-      return;
+  private void resetHorizon(long nowMillis) {
+    horizonMillis = Math.min(horizonMillis, nowMillis);
+    expiredMillis = Math.min(expiredMillis, nowMillis);
+    long maxMillis = nowMillis + KeyIdentity.MAX_LEAD_MILLIS;
+    for (KeySegment segment : segments) {
+      segment.limitMaxMillis(maxMillis);
+      segment.runningMaxMillis = Math.min(segment.runningMaxMillis, maxMillis);
     }
-    List<KeyBlock> expired = blocks.subList(0, getBlockIndex(headAddress));
-    byteCount -= expired.stream().mapToLong(KeyBlock::getLength).sum();
-    firstOrdinal += expired.size();
-    expired.clear();
-    headOffset = headAddress & OFFSET_MASK;
-  }
-
-  /**
-   * Starts an epoch whose entry indexes may repeat earlier ones.
-   *
-   * @param mapper returns the result that a key keeps, or null to forget the key
-   * @param committedIndex the last entry of the old epoch that is known to be committed
-   */
-  public void startEpoch(
-      int newEpoch, long index, long committedIndex, UnaryOperator<@Nullable KeyResult> mapper) {
-    List<KeyResult> kept = new ArrayList<>();
-    int unused =
-        scanRecords(
-            (address, oldIndex, result) -> {
-              if (isNewest(result.id(), address)) {
-                KeyResult mapped =
-                    mapper.apply(oldIndex <= committedIndex ? result.markCommitted() : result);
-                if (mapped != null) {
-                  kept.add(mapped.markCommitted());
-                }
-              }
-              return true;
-            });
-    removeAll();
-    epoch = newEpoch;
-    expiredIndex = NO_INDEX;
-    kept.forEach(result -> put(index, result));
-  }
-
-  /** Leaves the blocks up to {@code durableNumber} in the store, and includes the others. */
-  public void write(long durableNumber, ByteWriter output) {
-    var numbers = new LongArrayList();
-    for (KeyBlock block : blocks) {
-      if (block.number == KeyBlock.NOT_STORED || block.number > durableNumber) {
-        break;
-      }
-      numbers.add(block.number);
+    if (openSegment != null) {
+      openSegment.limitMaxMillis(maxMillis);
     }
-    writeBlocks(new KeyManifest(numbers), blocks.subList(numbers.size(), blocks.size()), output);
-    output.writeVarInt(epoch);
-    output.writeVarLong(expiredIndex - NO_INDEX);
-  }
-
-  /** Copies the blocks with which an encoded table starts, and includes those that it names. */
-  public static void includeBlocks(
-      ByteReader input, KeyStore.BlockSource source, ByteWriter output) {
-    writeBlocks(KeyManifest.EMPTY, readBlocks(input, source), output);
-  }
-
-  public static IdempotencyTable read(ByteReader input, KeyStore.BlockSource source) {
-    var table = new IdempotencyTable();
-    readBlocks(input, source).forEach(table::addBlock);
-    table.epoch = input.readVarInt();
-    table.expiredIndex = input.readVarLong() + NO_INDEX;
-    int unused =
-        table.scanRecords(
-            (address, _, result) -> {
-              table.link(result.id(), address);
-              return true;
-            });
-    table.expire(table.expiredIndex);
-    return table;
-  }
-
-  private static void writeBlocks(
-      KeyManifest manifest, List<KeyBlock> included, ByteWriter output) {
-    manifest.write(output);
-    output.writeVarInt(included.size());
-    included.forEach(block -> output.writeSizedBytes(block.getArray(), 0, block.getLength()));
-  }
-
-  private static List<KeyBlock> readBlocks(ByteReader input, KeyStore.BlockSource source) {
-    List<KeyBlock> result = new ArrayList<>(source.listBlocks(KeyManifest.read(input)));
-    for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      result.add(new KeyBlock(input.readSizedBytes(), KeyBlock.NOT_STORED));
-    }
-    return result;
-  }
-
-  /** Visits the records, oldest first. Returns the address at which it stopped, or else 0. */
-  private int scanRecords(RecordVisitor visitor) {
-    for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
-      KeyBlock block = blocks.get(blockIndex);
-      ByteReader records = block.openRecords(blockIndex == 0 ? headOffset : KeyBlock.HEADER_LENGTH);
-      while (records.hasRemaining()) {
-        int address = getAddress(blockIndex, records.getPosition());
-        if (!visitor.visitRecord(address, block.readIndex(records), KeyResult.read(records))) {
-          return address;
-        }
-      }
-    }
-    return 0;
-  }
-
-  private void addBlock(KeyBlock block) {
-    blocks.add(block);
-    byteCount += block.getLength();
-  }
-
-  private void removeAll() {
-    blocks.clear();
-    addresses = null;
-    headOffset = KeyBlock.HEADER_LENGTH;
-    byteCount = 0;
-  }
-
-  private void link(long id, int address) {
-    if (addresses == null) {
-      addresses = new AddressTable(ADDRESS_TABLE_SCALE);
-    }
-    AddressTable table = addresses;
-    int slot = findSlot(id);
-    if (slot == AddressTable.NOT_FOUND) {
-      table.addEntry(computeHash(id), address);
-    } else {
-      table.setAddress(computeHash(id), slot, address);
-    }
-  }
-
-  private void unlink(long id, int address) {
-    if (isNewest(id, address)) {
-      requireNonNull(addresses).removeSlot(computeHash(id), findSlot(id));
-    }
-  }
-
-  private boolean isNewest(long id, int address) {
-    return requireNonNull(addresses).getAddress(computeHash(id), findSlot(id)) == address;
-  }
-
-  private int findSlot(long id) {
-    if (addresses == null) {
-      return AddressTable.NOT_FOUND;
-    }
-    int hash = computeHash(id);
-    int slot = addresses.findFirstSlot(hash);
-    while (slot != AddressTable.NOT_FOUND
-        && readResult(addresses.getAddress(hash, slot)).id() != id) {
-      slot = addresses.findNextSlot(hash, slot);
-    }
-    return slot;
-  }
-
-  private KeyResult readResult(int address) {
-    ByteReader records = getBlock(address).openRecords(address & OFFSET_MASK);
-    records.readVarLong();
-    return KeyResult.read(records);
-  }
-
-  private KeyBlock getBlock(int address) {
-    return blocks.get(getBlockIndex(address));
-  }
-
-  private int getBlockIndex(int address) {
-    return ((address >>> KeyBlock.OFFSET_BITS) - firstOrdinal) & ORDINAL_MASK;
-  }
-
-  /** No address is 0, because no record starts within a header. */
-  private int getAddress(int blockIndex, int offset) {
-    return ((firstOrdinal + blockIndex) & ORDINAL_MASK) << KeyBlock.OFFSET_BITS | offset;
-  }
-
-  private static int computeHash(long id) {
-    return (int) HashCommon.murmurHash3(id);
   }
 }

@@ -5,7 +5,10 @@ import io.lodestar.core.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
-/** The numbers of the blocks that an encoded state leaves in its replica's {@link KeyStore}. */
+/**
+ * The last page of each segment, or up to state format 5 the blocks, that an encoded state leaves
+ * in its replica's {@link KeyStore}.
+ */
 public record KeyManifest(LongList numbers) {
   public static final KeyManifest EMPTY = new KeyManifest(LongList.of());
 

@@ -1,15 +1,21 @@
 package io.lodestar.server.bucket.idempotency;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.server.bucket.log.AppliedEntry;
+import io.lodestar.server.bucket.log.Entries;
+import io.lodestar.server.bucket.log.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a bucket remembers of an idempotency key.
  *
  * @param status null if the outcome is unknown
- * @param isCommitted false unless the entry of the original write is known to be committed
+ * @param isCommitted whether the original write is known to be committed, whatever the record's
+ *     entry index says. Only releases up to 0.3.0 set it for a known outcome.
  */
 public record KeyResult(
     long id,
@@ -27,11 +33,7 @@ public record KeyResult(
     return new KeyResult(id, fingerprint, null, 0, "", true);
   }
 
-  public KeyResult markCommitted() {
-    return new KeyResult(id, fingerprint, status, offset, error, true);
-  }
-
-  public boolean hasChangeFrom(long firstOffset) {
+  boolean hasChangeFrom(long firstOffset) {
     return status == WriteStatus.APPLIED && offset >= firstOffset;
   }
 
@@ -56,5 +58,20 @@ public record KeyResult(
     String error = status == WriteStatus.REJECTED ? input.readString() : "";
     return new KeyResult(
         id, fingerprint, status, packed >>> OFFSET_SHIFT, error, (packed & COMMITTED_FLAG) != 0);
+  }
+
+  /** Reads the {@link Entries#RESULT} record that follows a key's own record. */
+  static KeyResult readLogged(long id, long fingerprint, ByteReader input, AppliedEntry entry) {
+    checkState(
+        input.readByte() == Entries.RESULT, "entry %s lacks a key's result", entry.getIndex());
+    int code = input.readByte();
+    WriteStatus status = ResultRecords.decodeStatus(code);
+    return new KeyResult(
+        id,
+        fingerprint,
+        status,
+        ResultRecords.readOffset(code, input, entry.baseOffset()),
+        ResultRecords.readError(status, input),
+        false);
   }
 }

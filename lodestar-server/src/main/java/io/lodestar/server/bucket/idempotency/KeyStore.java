@@ -1,162 +1,176 @@
 package io.lodestar.server.bucket.idempotency;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.memory.MemoryAccount;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.storage.wal.GroupLog;
-import io.lodestar.storage.wal.Wal;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a replica's full {@link KeyBlock}s once, in a WAL group of their own. The states that are
- * written with every index flush and log cut then name the blocks instead of repeating them.
+ * Moves the sealed segments of a replica's {@link IdempotencyTable} to disk, and deletes expired
+ * ones. The states that every index flush and log cut writes then name them instead of repeating
+ * them.
  */
 public final class KeyStore {
-  /** Resolves the blocks that an encoded state names. */
-  public interface BlockSource {
-    List<KeyBlock> listBlocks(KeyManifest manifest);
-  }
-
-  /** The WAL keeps entries of this type in memory, and shares their arrays with the table. */
-  private static final byte BLOCK_TYPE = GroupLog.DATA_TYPE + 1;
-
-  /** The higher bits of a block number are random, and tell the group from an earlier one. */
-  private static final int SEQUENCE_BITS = 36;
-
-  private static final int INCARNATION_COUNT = 1 << 26;
-
-  /** Fewer blocks cost less in a state than a sync of their own. */
-  private static final int MIN_SYNC_BLOCK_COUNT = 4;
-
-  private static final long BYTES_PER_RENEWAL = 32;
-  private static final byte[] NO_SNAPSHOT = new byte[0];
-
   private final EventLoop loop;
-  private final Wal wal;
-  private final MemoryAccount memory;
-  private final long groupId;
-  private @Nullable GroupLog log;
-  private long durableNumber;
-  private long accountedBytes;
-  private boolean syncing;
-  private boolean suspended;
+  private final KeyPages pages;
+  private final KeyBudget budget;
+  private final KeyRetention retention;
+  private IdempotencyTable table;
+  private long memoryBytes;
+  private long walBytes;
+  private boolean isSuspended;
+  private boolean isClosed;
 
-  public KeyStore(EventLoop loop, Wal wal, MemoryAccount memory, long bucketGroupId) {
+  /** Stores nothing before {@link #storeChanges}. */
+  public KeyStore(
+      EventLoop loop,
+      KeyPages pages,
+      KeyBudget budget,
+      long retentionNanos,
+      IdempotencyTable table) {
     this.loop = loop;
-    this.wal = wal;
-    this.memory = memory;
-    groupId = GroupIds.getCompanion(bucketGroupId);
-    log = wal.getGroup(groupId);
-    durableNumber = getLastNumber();
+    this.pages = pages;
+    this.budget = budget;
+    this.table = table;
+    retention = new KeyRetention(retentionNanos);
+    budget.addStore(this);
   }
 
-  /** Returns false if {@code manifest} names a block that the disk has lost. */
-  public boolean hasBlocks(KeyManifest manifest) {
-    return manifest.numbers().longStream().allMatch(this::isStoredOrExpired);
+  /** Takes the table of an installed snapshot. */
+  public void replaceTable(IdempotencyTable newTable) {
+    table.getSegments().forEach(budget::evictFilter);
+    table = newTable;
+    storeChanges();
   }
 
-  /**
-   * While suspended, no block is stored, so no number is assigned. States then include the new
-   * blocks.
-   */
-  public void setSuspended(boolean isSuspended) {
-    suspended = isSuspended;
+  /** While suspended, no page is stored, so no number is assigned. States include the new pages. */
+  public void setSuspended(boolean suspended) {
+    isSuspended = suspended;
   }
 
-  public long getDurableNumber() {
-    return durableNumber;
-  }
-
-  /** Omits the blocks that expired after the state was written. The log repeats their expiry. */
-  public List<KeyBlock> listBlocks(KeyManifest manifest) {
-    checkState(
-        hasBlocks(manifest),
-        "the state of group %s names a key block that is not stored",
-        GroupIds.format(GroupIds.getCompanion(groupId)));
-    return manifest
-        .numbers()
-        .longStream()
-        .filter(number -> number > requireNonNull(log).getStartIndex())
-        .mapToObj(this::getBlock)
-        .toList();
-  }
-
-  /** Stores the new full blocks of {@code keys}, deletes expired ones, and counts their memory. */
-  public void update(IdempotencyTable keys, int renewedCount) {
-    accountMemory(keys.getMemoryBytes() + BYTES_PER_RENEWAL * renewedCount);
-    if (suspended) {
+  /** Follows each applied entry, once the leader has answered its keys. */
+  public void storeChanges() {
+    if (!table.takeChange() || isClosed) {
       return;
     }
-    List<KeyBlock> blocks = keys.getBlocks();
-    int index = blocks.size();
-    while (index > 0 && blocks.get(index - 1).number == KeyBlock.NOT_STORED) {
-      index--;
+    forgetDeletedSegments(table, pages);
+    int expiredCount = table.countExpiredSegments();
+    deleteSegments(expiredCount);
+    if ((table.removeExpiredOpenSegment() || expiredCount > 0) && table.isEmpty()) {
+      // A restart or a snapshot leaves pages that no segment of the table has.
+      pages.deletePages(pages.getLastNumber());
     }
-    for (; index < blocks.size() && blocks.get(index).isFull(); index++) {
-      storeBlock(blocks.get(index));
+    table.sealFullSegment(budget.getMaxSegmentBytes());
+    if (!isSuspended) {
+      storeSegments();
     }
-    if (log != null) {
-      deleteExpiredBlocks(log, keys);
-      requestSync();
+    if (!table.isEmpty()) {
+      retention.recordKeys(table.getMaxMillis(), loop.getNanoTime());
     }
+    reportUsage(table.getMemoryBytes(), pages.getSizeBytes());
+    budget.enforceWalLimit();
   }
 
   public void close() {
-    accountMemory(0);
+    isClosed = true;
+    table.getSegments().forEach(budget::evictFilter);
+    reportUsage(0, 0);
+    budget.removeStore(this);
   }
 
-  private void accountMemory(long byteCount) {
-    memory.acquire(byteCount - accountedBytes);
-    accountedBytes = byteCount;
-  }
-
-  private void storeBlock(KeyBlock block) {
-    if (log == null) {
-      log = wal.createGroup(groupId);
+  /** A stored state can name segments that were deleted after it was written. */
+  static void forgetDeletedSegments(IdempotencyTable table, KeyPages pages) {
+    int count = 0;
+    for (KeySegment segment : table.getSegments()) {
+      if (segment.pages != null
+          || !pages.isDeleted(segment.getPageNumber(KeySegment.FILTER_PAGE))) {
+        break;
+      }
+      count++;
     }
-    if (log.getLastIndex() == 0) {
-      durableNumber = loop.getRandom().nextLong(1, INCARNATION_COUNT) << SEQUENCE_BITS;
-      log.reset(durableNumber, 0, NO_SNAPSHOT);
+    table.removeSegments(count);
+  }
+
+  public IdempotencyTable getTable() {
+    return table;
+  }
+
+  KeyRetention getRetention() {
+    return retention;
+  }
+
+  long getWalBytes() {
+    return walBytes;
+  }
+
+  /** Frees some of the WAL, and raises this replica's horizon accordingly. */
+  void deleteOldestKeys() {
+    if (table.getSegments().isEmpty()
+        || table.getSegments().getFirst().lastNumber == KeySegment.NOT_STORED) {
+      pages.deletePages(pages.getLastNumber());
+    } else {
+      deleteSegments(1);
     }
-    block.number = log.getLastIndex() + 1;
-    log.append(block.number, 0, BLOCK_TYPE, block.getArray());
+    reportUsage(table.getMemoryBytes(), pages.getSizeBytes());
   }
 
-  private void deleteExpiredBlocks(GroupLog blocks, IdempotencyTable keys) {
-    long number = blocks.getStartIndex();
-    while (number < blocks.getLastIndex() && keys.hasExpired(getBlock(number + 1))) {
-      number++;
+  /** Returns a page of a segment of the table if it is in memory. */
+  byte @Nullable [] findPage(KeySegment segment, int pageIndex) {
+    if (segment.pages != null) {
+      return segment.pages.get(pageIndex);
     }
-    if (number > blocks.getStartIndex()) {
-      blocks.compact(number, NO_SNAPSHOT);
+    return pageIndex == KeySegment.FILTER_PAGE && segment.cachedFilter != null
+        ? segment.cachedFilter
+        : pages.findCachedPage(segment.getPageNumber(pageIndex));
+  }
+
+  /**
+   * Gives a page for which {@link #findPage} is null, or null if the segment is deleted meanwhile.
+   */
+  void readPage(KeySegment segment, int pageIndex, Consumer<byte @Nullable []> callback) {
+    IdempotencyTable readTable = table;
+    long number = segment.getPageNumber(pageIndex);
+    pages.readPages(
+        number,
+        number,
+        result -> {
+          boolean isCurrent = !isClosed && table == readTable && !pages.isDeleted(number);
+          if (isCurrent && pageIndex == KeySegment.FILTER_PAGE) {
+            budget.cacheFilter(segment, result.getFirst());
+          }
+          callback.accept(isCurrent ? result.getFirst() : null);
+        });
+  }
+
+  private void storeSegments() {
+    List<KeySegment> segments = table.getSegments();
+    int firstIndex = segments.size();
+    while (firstIndex > 0 && segments.get(firstIndex - 1).lastNumber == KeySegment.NOT_STORED) {
+      firstIndex--;
+    }
+    if (firstIndex < segments.size()) {
+      List<KeySegment> stored = List.copyOf(segments.subList(firstIndex, segments.size()));
+      stored.forEach(
+          segment -> segment.lastNumber = pages.appendPages(requireNonNull(segment.pages)));
+      pages.syncPages(() -> stored.forEach(segment -> segment.pages = null));
     }
   }
 
-  private void requestSync() {
-    long number = getLastNumber();
-    if (!syncing && number - durableNumber >= MIN_SYNC_BLOCK_COUNT) {
-      syncing = true;
-      wal.sync(
-          () -> {
-            syncing = false;
-            durableNumber = number;
-          });
+  private void deleteSegments(int count) {
+    long lastNumber = KeySegment.NOT_STORED;
+    for (KeySegment segment : table.getSegments().subList(0, count)) {
+      budget.evictFilter(segment);
+      lastNumber = Math.max(lastNumber, segment.lastNumber);
     }
+    table.removeSegments(count);
+    pages.deletePages(lastNumber);
   }
 
-  private long getLastNumber() {
-    return log == null ? 0 : log.getLastIndex();
-  }
-
-  private boolean isStoredOrExpired(long number) {
-    return number <= getLastNumber() && number >> SEQUENCE_BITS == getLastNumber() >> SEQUENCE_BITS;
-  }
-
-  private KeyBlock getBlock(long number) {
-    return new KeyBlock(requireNonNull(requireNonNull(log).getCachedPayload(number)), number);
+  private void reportUsage(long newMemoryBytes, long newWalBytes) {
+    budget.addUsage(newMemoryBytes - memoryBytes, newWalBytes - walBytes);
+    memoryBytes = newMemoryBytes;
+    walBytes = newWalBytes;
   }
 }

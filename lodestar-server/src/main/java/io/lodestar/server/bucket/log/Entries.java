@@ -26,12 +26,10 @@ import java.util.zip.CRC32C;
  *               with OPERATION_FLAG added to an unmet condition, varint operation number;
  *               the result of the next sequence of the preceding SESSION
  *      EXPIRY   long id
- *      KEY_RESULT  long stamp, {@code KeyResult}; an idempotency key whose write is not evaluated
- *      KEY_EXPIRY  varlong index, long stamp. The keys last used up to that entry expire.
- *      KEY_CLOCK  varlong milliseconds, by which the preceding uses of keys happened
- *      KEY_RENEWAL  like KEY_RESULT; a known key gets its record only when it would expire
- *      KEY_HORIZON  varlong milliseconds. A call that began by then may repeat a forgotten key.
- *      KEY_AGE_RESTART  no field. All keys count as used at the next KEY_CLOCK.
+ *      KEY      long id, long fingerprint, varlong creationMillis; a new idempotency key,
+ *               which its RESULT follows
+ *      KEY_HORIZON  varlong milliseconds, byte isReset. The keys created by then may be
+ *               forgotten. A reset instead lowers a higher horizon to that time.
  *      SCHEMA   string of column definitions
  *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog, byte mayLackEntries
  *               and the unreliable times of history (both from version 2); alone in its
@@ -41,9 +39,11 @@ import java.util.zip.CRC32C;
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
- *      CLUSTER_TIME  long microseconds: the entry's verified time, while timestamps are unreliable
  *      WRITER_TOKEN, WRITER_CHANGES  a {@code WriterRecord}
  * </pre>
+ *
+ * Only entries up to format version 5 have the kinds named LEGACY, which docs/formats/bucket.md
+ * lists.
  */
 public final class Entries {
   static final int FORMAT_VERSION = 6;
@@ -63,15 +63,17 @@ public final class Entries {
   public static final int LOST_SESSION_EXPIRY = 8;
   public static final int UNRELIABLE_TIMES = 9;
   public static final int OPEN_SESSION = 10;
-  public static final int KEY_RESULT = 11;
-  public static final int KEY_EXPIRY = 12;
+  public static final int LEGACY_KEY_RESULT = 11;
+  public static final int LEGACY_KEY_EXPIRY = 12;
+  public static final int LEGACY_KEY_CLOCK = 13;
+  public static final int LEGACY_KEY_RENEWAL = 14;
+  public static final int LEGACY_KEY_HORIZON = 15;
+  public static final int LEGACY_KEY_AGE_RESTART = 16;
+  public static final int LEGACY_CLUSTER_TIME = 17;
+  public static final int KEY = 18;
+  public static final int KEY_HORIZON = 19;
   public static final int WRITER_TOKEN = 20;
   public static final int WRITER_CHANGES = 21;
-  public static final int KEY_CLOCK = 13;
-  public static final int KEY_RENEWAL = 14;
-  public static final int KEY_HORIZON = 15;
-  public static final int KEY_AGE_RESTART = 16;
-  public static final int CLUSTER_TIME = 17;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
   public static final int OPERATION_FLAG = 4;

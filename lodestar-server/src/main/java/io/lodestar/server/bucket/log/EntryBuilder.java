@@ -105,24 +105,20 @@ public final class EntryBuilder {
     omitsMessages = omits;
   }
 
-  public void addKeyClock(long millis) {
-    records.writeByte(Entries.KEY_CLOCK);
-    records.writeVarLong(millis);
+  /** Like {@link #startSession}, for the one result of a new idempotency key. */
+  public void startKey(WriteRequestBatch batch) {
+    sessionStart = records.getLength();
+    records.writeByte(Entries.KEY);
+    records.writeLong(batch.sessionId());
+    records.writeLong(batch.fingerprint());
+    records.writeVarLong(batch.sessionStamp());
+    sessionEnd = records.getLength();
   }
 
-  public void addKeyHorizon(long millis) {
+  public void addKeyHorizon(long millis, boolean isReset) {
     records.writeByte(Entries.KEY_HORIZON);
     records.writeVarLong(millis);
-  }
-
-  public void addKeyAgeRestart() {
-    records.writeByte(Entries.KEY_AGE_RESTART);
-  }
-
-  public void addKeyExpiry(long lastIndex, long maxStamp) {
-    records.writeByte(Entries.KEY_EXPIRY);
-    records.writeVarLong(lastIndex);
-    records.writeLong(maxStamp);
+    records.writeBoolean(isReset);
   }
 
   /**
@@ -162,11 +158,6 @@ public final class EntryBuilder {
   public void addUnreliableTimes(UnreliableTimes times) {
     records.writeByte(Entries.UNRELIABLE_TIMES);
     times.write(records);
-  }
-
-  public void addClusterTime(long micros) {
-    records.writeByte(Entries.CLUSTER_TIME);
-    records.writeLong(micros);
   }
 
   public void addTableDropped() {

@@ -9,11 +9,8 @@ import io.lodestar.core.memory.MemoryAccount;
  * @param maxWindowBytes the results from which a session has a proportional window. From twice as
  *     many, it has a small window.
  * @param maxMessageBytes the results from which a rejection is stored without its message
- * @param maxShardKeyBytes the memory of the shard's idempotency keys from which new keys are
- *     refused
  */
-public record SessionLimits(
-    int maxSessionCount, long maxWindowBytes, long maxMessageBytes, long maxShardKeyBytes) {
+public record SessionLimits(int maxSessionCount, long maxWindowBytes, long maxMessageBytes) {
   /** With a small window in every session, the results then take less than 100 MiB. */
   public static final SessionLimits MAX = new SessionLimits(100_000, 16 << 20, 48 << 20);
 
@@ -23,13 +20,9 @@ public record SessionLimits(
   /** Every bucket can take a few clients, whatever the others hold. */
   private static final int MIN_SHARE_BYTES = 64 * BYTES_PER_SESSION;
 
-  public SessionLimits(int maxSessionCount, long maxWindowBytes, long maxMessageBytes) {
-    this(maxSessionCount, maxWindowBytes, maxMessageBytes, Long.MAX_VALUE);
-  }
-
   /**
-   * Lowers the limits so that results and keys, which tiering cannot free, leave space for writes
-   * in a WAL of {@code maxWalBytes}.
+   * Lowers the limits so that results, which tiering cannot free, leave space for writes in a WAL
+   * of {@code maxWalBytes}.
    *
    * @param sessionBytes the memory of the sessions of all {@code bucketCount} buckets in that WAL
    */
@@ -41,8 +34,7 @@ public record SessionLimits(
     return new SessionLimits(
         maxSessionCount,
         Math.min(maxWindowBytes, shareBytes / 8),
-        Math.min(maxMessageBytes, shareBytes),
-        maxWalBytes / 2);
+        Math.min(maxMessageBytes, shareBytes));
   }
 
   /** Returns the limits of each of the {@code bucketCount} buckets that share {@code memory}. */

@@ -3,13 +3,11 @@ package io.lodestar.server.bucket.session;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
-import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.request.RequestRefusal;
 import io.lodestar.server.bucket.request.Responder;
@@ -52,7 +50,6 @@ public final class SessionOverlay {
 
   private final SessionTable table;
   private final Supplier<SessionLimits> limits;
-  private final KeyOverlay keys;
   private final Long2ObjectOpenHashMap<ActiveSession> activeSessions =
       new Long2ObjectOpenHashMap<>(4, 0.5f);
   private final LongOpenHashSet expiringIds = new LongOpenHashSet(0);
@@ -62,19 +59,10 @@ public final class SessionOverlay {
   /** No session has been idle since before this time. Null until the first search. */
   private @Nullable Long minActiveNanos;
 
-  public SessionOverlay(
-      SessionTable table,
-      Supplier<SessionLimits> limits,
-      MemoryAccount keyMemory,
-      KeyExpiry keyExpiry) {
+  public SessionOverlay(SessionTable table, Supplier<SessionLimits> limits) {
     this.table = table;
     this.limits = limits;
-    keys = new KeyOverlay(table, keyMemory, limits, keyExpiry);
     mayLackSessions = table.mayLackSessions();
-  }
-
-  public KeyOverlay getKeys() {
-    return keys;
   }
 
   /** Loads a session into the CPU cache, and returns a value of it. */
@@ -84,12 +72,8 @@ public final class SessionOverlay {
   }
 
   /** Returns why {@code batch} cannot be evaluated now, or null if it can. */
-  public @Nullable RequestRefusal check(WriteRequestBatch batch, Schema schema, long nowMicros) {
+  public @Nullable RequestRefusal check(WriteRequestBatch batch, long nowMicros) {
     long id = batch.sessionId();
-    if (batch.hasIdempotencyKey()) {
-      RequestRefusal refusal = keys.isKnown(id) ? null : checkUnknownKey(batch, nowMicros);
-      return refusal != null ? refusal : keys.check(batch, schema);
-    }
     if (!expiringIds.isEmpty() && expiringIds.contains(id)) {
       return new RequestRefusal(Refusal.NOT_READY, EXPIRY_MESSAGE);
     }
@@ -151,27 +135,14 @@ public final class SessionOverlay {
     return mayLackSessions ? minStamp : Math.max(nowMicros, minStamp);
   }
 
-  /** Logs that the sessions of lost entries have timed out, so that unknown keys are new again. */
+  /** Logs that the sessions of lost entries have timed out. */
   public void expireLostSessions(EntryBuilder entry) {
     mayLackSessions = false;
     entry.addLostSessionExpiry();
-    keys.getExpiry().logLostKeyHorizon(entry);
   }
 
-  /**
-   * Admits a request batch that passed {@link #check}, until {@link #answerBatch}. An idempotency
-   * key gets a session that is not stored, whose next sequence is 1 if the write must not be
-   * evaluated.
-   */
+  /** Admits a request batch that passed {@link #check}, until {@link #answerBatch}. */
   public ActiveSession admit(WriteRequestBatch batch, EntryBuilder entry) {
-    if (batch.hasIdempotencyKey()) {
-      var key = new ActiveSession();
-      key.nextSequence =
-          keys.admit(batch, mayLackSessions || keys.getExpiry().mayHaveExpired(batch), entry)
-              ? 0
-              : 1;
-      return key;
-    }
     ActiveSession active = activeSessions.get(batch.sessionId());
     if (active == null) {
       active = new ActiveSession();
@@ -192,14 +163,10 @@ public final class SessionOverlay {
 
   /** Logs the record that the next results of an admitted request batch follow. */
   public void startResults(WriteRequestBatch batch, ActiveSession active, EntryBuilder entry) {
-    entry.setOmitsMessages(
-        !batch.hasIdempotencyKey() && table.getResultBytes() >= limits.get().maxMessageBytes());
-    if (batch.hasIdempotencyKey()) {
-      keys.recordUse();
-    }
+    entry.setOmitsMessages(table.getResultBytes() >= limits.get().maxMessageBytes());
     if (active.committed != null && batch.sessionStamp() <= active.committed.getStamp()) {
       entry.continueSession(batch, active.nextSequence);
-    } else if (!batch.hasIdempotencyKey() || active.nextSequence == 0) {
+    } else {
       entry.startSession(batch, active.nextSequence);
     }
   }
@@ -209,10 +176,6 @@ public final class SessionOverlay {
    * releases it.
    */
   public void answerBatch(WriteRequestBatch batch, ActiveSession active, Responder responder) {
-    if (batch.hasIdempotencyKey()) {
-      keys.answerBatch(batch, responder);
-      return;
-    }
     checkState(
         active.batchCount > 0,
         "session=%s has batchCount=%s",
@@ -284,22 +247,9 @@ public final class SessionOverlay {
     return expiringIds.add(id);
   }
 
-  private @Nullable RequestRefusal checkUnknownKey(WriteRequestBatch batch, long nowMicros) {
-    if (batch.ageMillis() == WriteRequestBatch.REPETITION_ONLY_AGE) {
-      return new RequestRefusal(Refusal.INVALID, "the idempotency key has no stored result");
-    }
-    RequestRefusal refusal = keys.getExpiry().checkTransitTime(batch);
-    // The write of an old call is not evaluated, and its key must be logged whatever the floor.
-    return refusal != null
-            || (keys.getExpiry().mayHaveExpired(batch)
-                && batch.sessionStamp() <= table.getStampFloor())
-        ? refusal
-        : checkStamp(batch, nowMicros);
-  }
-
   private @Nullable RequestRefusal checkStamp(WriteRequestBatch batch, long nowMicros) {
     // A lost session can have any stamp, since its client's clock may be ahead.
-    long maxLeadMicros = mayLackSessions && !batch.hasIdempotencyKey() ? 0 : MAX_STAMP_LEAD_MICROS;
+    long maxLeadMicros = mayLackSessions ? 0 : MAX_STAMP_LEAD_MICROS;
     long newStamp = getNewStamp(nowMicros);
     return batch.sessionStamp() <= table.getStampFloor()
             || batch.sessionStamp() > newStamp + maxLeadMicros

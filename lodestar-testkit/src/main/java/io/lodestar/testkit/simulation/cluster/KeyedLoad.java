@@ -14,11 +14,13 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.client.internal.idempotency.KeyHorizons;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.IdempotencyChecker;
 import java.time.Duration;
@@ -39,9 +41,6 @@ public final class KeyedLoad {
   /** The cluster's {@code session.timeout}. */
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(50);
 
-  /** Leaves time for an attempt that a fault delays. */
-  private static final Duration MAX_IDLE_TIME = SESSION_TIMEOUT.minusSeconds(20);
-
   private static final String TABLE_NAME = "keyed";
   private static final List<Integer> BUCKETS = List.of(0, 1);
   private static final NumericField<Long> ID = Field.ofLong("id");
@@ -50,12 +49,13 @@ public final class KeyedLoad {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final SplittableRandom random;
+  private final TimedKeys keys;
   private final IdempotencyChecker checker = new IdempotencyChecker();
   private final List<Table> tables = new ArrayList<>();
 
-  /** By key: the start of the first attempt, or of the last that the bucket logged. */
-  private final List<Long> lastUseNanos = new ArrayList<>();
+  private final List<Long> creationNanos = new ArrayList<>();
 
+  private boolean clocksMayBeBehind;
   private int pendingCount;
   private boolean stopped;
 
@@ -63,6 +63,7 @@ public final class KeyedLoad {
   public KeyedLoad(SimulatedCluster cluster) {
     this.cluster = cluster;
     simulation = cluster.getSimulation();
+    keys = new TimedKeys(simulation::getTrueTimeMicros);
     random = simulation.getRandom().split();
     var spec = TableSpec.of(TABLE_NAME, ID, KEY).withPrimaryKey(ID).withBucketCount(BUCKETS.size());
     await(cluster.startClient(SimulatedCluster.TIMEOUT).client().createTableAsync(spec));
@@ -79,8 +80,9 @@ public final class KeyedLoad {
   /** Ends the load, repeats every key once more, and compares the results with the changelog. */
   public void verify() {
     stopped = true;
+    clocksMayBeBehind = false;
     Table table = openTable(Duration.ofSeconds(15));
-    for (int key = 0; key < lastUseNanos.size(); key++) {
+    for (int key = 0; key < creationNanos.size(); key++) {
       submitAttempt(table, key);
     }
     cluster.pollUntil("all keyed writes have completed", () -> pendingCount == 0);
@@ -92,12 +94,29 @@ public final class KeyedLoad {
     Table table = openTable(SimulatedCluster.TIMEOUT);
     for (int remaining = 16; remaining > 0; remaining--) {
       int key = addKey();
-      await(table.writeAsync(createWrite(key), Integer.toString(key)));
+      await(table.writeAsync(createWrite(key), keys.getKey(Integer.toString(key))));
     }
   }
 
+  /** Lets keys be refused as too far ahead, until {@link #verify}. */
+  public void setClocksMayBeBehind(boolean mayBeBehind) {
+    clocksMayBeBehind = mayBeBehind;
+  }
+
+  /** Does what an operator does if new keys are refused after the clocks were ahead. */
+  public void resetHorizons() {
+    Table table = openTable(SimulatedCluster.TIMEOUT);
+    await(KeyHorizons.callLeaders(getContext(table), /* isReset= */ true)).forEach(this::await);
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private boolean mayHaveExpired(int key) {
+    return simulation.getNanoTime() - creationNanos.get(key) >= SESSION_TIMEOUT.toNanos();
+  }
+
   private int addKey() {
-    lastUseNanos.add(simulation.getNanoTime());
+    var unused = keys.getKey(Integer.toString(creationNanos.size()));
+    creationNanos.add(simulation.getNanoTime());
     return checker.addKey(simulation.getNanoTime());
   }
 
@@ -115,28 +134,25 @@ public final class KeyedLoad {
 
   private void submitAttempt(Table table, int key) {
     long startNanos = simulation.getNanoTime();
-    if (startNanos - lastUseNanos.get(key) > MAX_IDLE_TIME.toNanos()) {
-      return;
-    }
     pendingCount++;
     table
-        .writeAsync(createWrite(key), Integer.toString(key))
+        .writeAsync(createWrite(key), keys.getKey(Integer.toString(key)))
         .whenComplete(
             (result, failure) -> {
               pendingCount--;
               if (failure == null) {
                 checker.recordResult(key, result, startNanos, simulation.getNanoTime());
-              } else if (isLostKeyRefusal(failure)) {
+              } else if (isLostKeyRefusal(failure) && !mayHaveExpired(key)) {
                 checker.recordLostKeyRefusal(key);
-              } else {
-                return;
               }
-              lastUseNanos.set(key, Math.max(lastUseNanos.get(key), startNanos));
             });
   }
 
   /** Tells the bucket's explicit unknown outcome from a timeout. Other errors fail the run. */
   private boolean isLostKeyRefusal(Throwable failure) {
+    if (clocksMayBeBehind && failure.toString().contains("over a minute ahead")) {
+      return false;
+    }
     RecordingClient.checkFailure(
         simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
     return unwrapFailure(failure).toString().contains("outcome of this idempotency key is unknown");

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.IdempotencyChecker;
 import io.lodestar.testkit.simulation.cluster.KeyedLoad;
@@ -63,10 +64,13 @@ final class RepeatedKeys {
     Set<FaultKind> kinds = EnumSet.of(FaultKind.KILL);
     EXTRA_FAULTS.stream().filter(_ -> random.nextInt(3) == 0).forEach(kinds::add);
     var faults = new FaultSchedule(cluster, workload, kinds, Duration.ofMillis(700));
-    if (random.nextInt(4) == 0) {
-      Duration offset = Duration.ofDays(random.nextBoolean() ? 30 : -30);
+    Duration offset =
+        random.nextInt(4) == 0 ? Duration.ofDays(random.nextBoolean() ? 30 : -30) : Duration.ZERO;
+    if (!offset.isZero()) {
       simulation.schedule(Duration.ofSeconds(2), () -> setAllClockOffsets(offset));
     }
+    boolean hasClockJumps = kinds.contains(FaultKind.CLOCK_JUMP);
+    keyedLoad.setClocksMayBeBehind(offset.isNegative() || hasClockJumps);
     simulation.runFor(Duration.ofSeconds(random.nextInt(3, 10)));
     setAllClockOffsets(Duration.ZERO);
     faults.stop();
@@ -89,7 +93,11 @@ final class RepeatedKeys {
     workload.restartAdminClient();
     keyedLoad.verify();
     if (random.nextInt(4) == 0) {
-      simulation.runFor(KeyedLoad.SESSION_TIMEOUT.plusSeconds(1));
+      simulation.runFor(Duration.ofMillis(KeyIdentity.MAX_LEAD_MILLIS).plusSeconds(1));
+      if (offset.isPositive() || hasClockJumps) {
+        // A loss sets the horizon from the log's timestamps, which never go back.
+        keyedLoad.resetHorizons();
+      }
       keyedLoad.verifyNewKeys();
     }
   }

@@ -13,8 +13,8 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.replication.Replica;
+import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -37,6 +37,7 @@ class ExpiryScenarioTest {
   private static final Write INCREMENT = Write.update(Row.of(ID, 1L), TOTAL.addValue(1L));
 
   private final Simulation simulation = new Simulation(1);
+  private final TimedKeys keys = new TimedKeys(simulation::getTrueTimeMicros);
   private SimulatedCluster cluster;
   private SimulatedClient client;
   private Table table;
@@ -45,7 +46,7 @@ class ExpiryScenarioTest {
       Map.of("session.timeout", "60s", "wal.max-size", "512KiB", "wal.retained-size", "0");
 
   @Test
-  void repetitionThatIsDelayedWithinTheMarginGetsItsResult() {
+  void repetitionThatIsDelayedBeforeItsKeyExpiresGetsItsResult() {
     startCluster(3);
     WriteResult original = increment("key");
     runSeconds(59);
@@ -72,24 +73,23 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  void repetitionThatFailsWithoutLeaderKeepsItsKey() {
+  void repetitionThatFailsWithoutLeaderDoesNotApplyTwice() {
     startCluster(3);
-    WriteResult original = increment("key");
+    increment("key");
     cluster.getNodes().forEach(cluster::partitionFromNodes);
     runSeconds(40);
     assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
     simulation.getNetwork().heal();
     runSeconds(20);
 
-    assertThat(increment("key")).isEqualTo(original);
+    assertExpired("key");
   }
 
   @Test
-  void keyOutlastsOutageWhoseFirstLeaderNeverServes() {
+  void keyDoesNotApplyTwiceAfterOutageWhoseFirstLeaderNeverServes() {
     startCluster(3);
-    WriteResult original = increment("key");
+    increment("key");
     long groupId = table.getInfo().getGroupId(0);
-    // The followers' key clocks start when they apply the entry.
     runSeconds(1);
     cluster.getNodes().forEach(cluster::partitionFromNodes);
     runSeconds(10);
@@ -103,28 +103,28 @@ class ExpiryScenarioTest {
     killNextLeaderBeforeItServes(groupId);
     runSeconds(10);
 
-    assertThat(increment("key")).isEqualTo(original);
+    assertExpired("key");
   }
 
   @Test
-  void repetitionThatFullWalRefusesKeepsItsKey() {
+  void repetitionThatFullWalRefusesDoesNotApplyTwice() {
     startCluster(1);
     cluster.getBlobs().setFaultInjector((_, _) -> true);
-    WriteResult original = increment("key");
+    increment("key");
     await(table.writeAsync(Write.upsert(Row.of(ID, 2L).withValue(NOTE, "x".repeat(900_000)))));
     runSeconds(40);
     assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("wal.max-size");
     cluster.getBlobs().setFaultInjector((_, _) -> false);
     runSeconds(25);
 
-    assertThat(increment("key")).isEqualTo(original);
+    assertExpired("key");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void keysExpireOnTimeAfterRollingRestart(int nodeCount) {
+  void keysExpireOneTimeoutAfterRollingRestart(int nodeCount) {
     startCluster(nodeCount);
-    WriteResult old = increment("old");
+    increment("old");
     runSeconds(40);
     WriteResult recent = increment("recent");
     for (SimulatedNode node : cluster.getNodes()) {
@@ -135,7 +135,9 @@ class ExpiryScenarioTest {
     runSeconds(40);
 
     assertThat(increment("recent")).isEqualTo(recent);
-    assertThat(increment("old")).isNotEqualTo(old);
+    runSeconds(30);
+    assertExpired("old");
+    assertExpired("recent");
   }
 
   @Test
@@ -146,12 +148,12 @@ class ExpiryScenarioTest {
     increment("sets the timestamp");
     cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ZERO));
     runSeconds(10);
-    WriteResult old = increment("old");
+    increment("old");
     runSeconds(40);
     cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow().kill();
     runSeconds(30);
 
-    assertThat(increment("old")).isNotEqualTo(old);
+    assertExpired("old");
   }
 
   @Test
@@ -247,15 +249,14 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  void repetitionThatFailsWhileMajorityIsPausedKeepsItsKey() {
+  void repetitionThatFailsWhileMajorityIsPausedDoesNotApplyTwice() {
     startCluster(3);
-    WriteResult original = increment("key");
+    increment("key");
     runSeconds(20);
     SimulatedNode leader = cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow();
     List<SimulatedNode> followers =
         cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
     followers.forEach(node -> node.getProcess().pause());
-    // The leader steps down first, so that it logs no renewal of the key.
     runSeconds(10);
     for (int attempt = 0; attempt < 3; attempt++) {
       assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
@@ -264,14 +265,14 @@ class ExpiryScenarioTest {
     followers.forEach(node -> node.getProcess().resume());
     runSeconds(20);
 
-    assertThat(increment("key")).as("repetition after the pause").isEqualTo(original);
+    assertExpired("key");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void repetitionThatFailsWhileAllNodesArePausedKeepsItsKey(int nodeCount) {
+  void repetitionThatFailsWhileAllNodesArePausedDoesNotApplyTwice(int nodeCount) {
     startCluster(nodeCount);
-    WriteResult original = increment("key");
+    increment("key");
     cluster.getNodes().forEach(node -> node.getProcess().pause());
     for (int attempt = 0; attempt < 3; attempt++) {
       assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
@@ -282,9 +283,9 @@ class ExpiryScenarioTest {
     cluster.getNodes().forEach(node -> node.getProcess().resume());
     runSeconds(20);
 
-    assertThat(increment("key")).isEqualTo(original);
+    assertExpired("key");
     runSeconds(70);
-    assertThat(increment("key")).as("the result after the expiry").isNotEqualTo(original);
+    assertExpired("key");
   }
 
   @Test
@@ -292,7 +293,8 @@ class ExpiryScenarioTest {
     settings = Map.of("session.timeout", "60s", "balance.leader-ramp", "0");
     startCluster(3);
     long groupId = table.getInfo().getGroupId(0);
-    WriteResult old = increment("old");
+    var unused = keys.getKey("unused");
+    increment("old");
     writeNewKeys(1, 35);
     SimulatedNode leader = cluster.findLeader(groupId).orElseThrow();
     leader.getProcess().pause();
@@ -303,7 +305,8 @@ class ExpiryScenarioTest {
     assertThat(cluster.findLeader(groupId)).contains(leader);
     writeNewKeys(1, 5);
 
-    assertThat(increment("old")).as("the result after the expiry").isNotEqualTo(old);
+    // The old key itself is answered for as long as it shares a segment with newer ones.
+    assertExpired("unused");
   }
 
   @Test
@@ -324,9 +327,6 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "outage-suspends-key-expiry",
-      symptom = "(?s)new keys after the outage.*idempotency keys take")
   void loadWithinKeyLimitContinuesAfterOutage() {
     settings = Map.of("session.timeout", "60s", "wal.max-size", "256KiB", "wal.retained-size", "0");
     startCluster(1);
@@ -358,31 +358,27 @@ class ExpiryScenarioTest {
   void idempotencyKeysDoNotFillSmallWal() {
     settings = Map.of("wal.max-size", "256KiB", "wal.retained-size", "0");
     startCluster(1);
-    assertThatThrownBy(
-            () -> {
-              for (int first = 0; first < 20_000; first += 200) {
-                IntStream.range(first, first + 200)
-                    .mapToObj(index -> table.writeAsync(INCREMENT, "key" + index))
-                    .toList()
-                    .forEach(this::await);
-              }
-            })
-        .hasStackTraceContaining("idempotency keys take");
+    for (int first = 0; first < 20_000; first += 200) {
+      IntStream.range(first, first + 200)
+          .mapToObj(index -> table.writeAsync(INCREMENT, keys.getKey("key" + index)))
+          .toList()
+          .forEach(this::await);
+    }
+    assertExpired("key0");
+    assertThat(increment("key19000")).isEqualTo(increment("key19000"));
+    assertThat(increment("last")).isEqualTo(new WriteResult.Applied(0, 20_000));
 
     assertThat(await(table.writeAsync(INCREMENT)).isApplied()).isTrue();
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restart-makes-new-keys-unknown",
-      symptom = "the outcome of this idempotency key is unknown")
   void newKeyWhoseCallWaitsForRestartApplies() {
     startCluster(1);
     increment("expired");
     runSeconds(64);
     SimulatedNode node = cluster.getNode(1);
     node.kill();
-    CompletableFuture<WriteResult> write = table.writeAsync(INCREMENT, "new");
+    CompletableFuture<WriteResult> write = table.writeAsync(INCREMENT, keys.getKey("new"));
     runSeconds(10);
     node.start();
 
@@ -390,9 +386,6 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restart-makes-new-keys-unknown",
-      symptom = "the outcome of this idempotency key is unknown")
   void newKeyWhoseCallWaitsForPartitionApplies() {
     startCluster(3);
     increment("expired");
@@ -448,7 +441,7 @@ class ExpiryScenarioTest {
   private void writeNewKeys(int keysPerSecond, int seconds) {
     for (int second = 0; second < seconds; second++) {
       IntStream.range(0, keysPerSecond)
-          .mapToObj(_ -> table.writeAsync(INCREMENT, "new" + newKeyCount++))
+          .mapToObj(_ -> table.writeAsync(INCREMENT, keys.getKey("new" + newKeyCount++)))
           .toList()
           .forEach(this::await);
       runSeconds(1);
@@ -475,7 +468,17 @@ class ExpiryScenarioTest {
 
   @CanIgnoreReturnValue
   private WriteResult increment(String key) {
-    return await(table.writeAsync(INCREMENT, key));
+    return await(table.writeAsync(INCREMENT, keys.getKey(key)));
+  }
+
+  /** Asserts that a repetition gets an unknown outcome, and writes nothing. */
+  private void assertExpired(String key) {
+    var row = await(table.lookupRowAsync(Row.of(ID, 1L)));
+    assertThatThrownBy(() -> increment(key))
+        .hasRootCauseInstanceOf(OutcomeUnknownException.class)
+        .hasStackTraceContaining("horizon");
+    assertThat(await(table.lookupRowAsync(Row.of(ID, 1L))).orElseThrow().version())
+        .isEqualTo(row.orElseThrow().version());
   }
 
   private void runSeconds(int seconds) {

@@ -12,6 +12,7 @@ import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -29,6 +30,8 @@ class IdempotencyScenarioTest {
 
   private final Scenario scenario =
       new Scenario(1, 3, Map.of("session.timeout", "60s", "wal.retained-size", "0"));
+
+  private final TimedKeys keys = new TimedKeys(scenario.simulation::getTrueTimeMicros);
 
   @BeforeEach
   void allowEpochChange() {
@@ -138,23 +141,24 @@ class IdempotencyScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unreached-repetition-applies-twice", symptom = "the write applied twice")
-  void repetitionThatReachesNoNodeKeepsItsKey() {
+  void repetitionThatReachesNoNodeDoesNotApplyTwice() {
     scenario.stopLoad();
-    WriteResult original = increment("key");
+    increment("key");
     RecordingClient isolated = scenario.workload.addClient(Duration.ofSeconds(5));
     scenario.network.partition(isolated.getClient().hostName(), List.of("node1", "node2", "node3"));
     scenario.runMillis(40_000);
-    assertThatThrownBy(() -> scenario.await(isolated.getTable().writeAsync(INCREMENT, "key")))
+    assertThatThrownBy(
+            () -> scenario.await(isolated.getTable().writeAsync(INCREMENT, keys.getKey("key"))))
         .hasStackTraceContaining("timed out");
     scenario.runMillis(40_000);
 
-    assertThat(increment("key")).withFailMessage("the write applied twice").isEqualTo(original);
+    assertUnknownOutcome("key");
+    assertThat(scenario.readStock(scenario.client)).as("the number of applications").isEqualTo(1);
   }
 
   @CanIgnoreReturnValue
   private WriteResult increment(String key) {
-    return scenario.await(scenario.client.getTable().writeAsync(INCREMENT, key));
+    return scenario.await(scenario.client.getTable().writeAsync(INCREMENT, keys.getKey(key)));
   }
 
   private void assertUnknownOutcome(String key) {

@@ -9,6 +9,7 @@ import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,7 +79,8 @@ class LostMajorityScenarioTest {
             Field.ofLong("stock").addValue(1L));
     scenario.measureWrite();
     scenario.cluster.partitionFromNodes(survivor);
-    var pending = scenario.client.getTable().writeAsync(increment, "key");
+    String key = new TimedKeys(scenario.simulation::getTrueTimeMicros).getKey("key");
+    var pending = scenario.client.getTable().writeAsync(increment, key);
     scenario.runMillis(100);
     scenario.client.getClient().process().pause();
     survivor.kill();
@@ -89,7 +91,7 @@ class LostMajorityScenarioTest {
 
     loseMajority();
 
-    assertThat(scenario.await(scenario.client.getTable().writeAsync(increment, "key")))
+    assertThat(scenario.await(scenario.client.getTable().writeAsync(increment, key)))
         .as("the repetition's result")
         .isEqualTo(acknowledged);
   }

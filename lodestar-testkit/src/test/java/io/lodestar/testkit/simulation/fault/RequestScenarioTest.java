@@ -3,13 +3,16 @@ package io.lodestar.testkit.simulation.fault;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.server.replication.Replica;
+import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.ItemKey;
@@ -42,18 +45,20 @@ class RequestScenarioTest {
     scenario.stopLoad();
     Table table = scenario.client.getTable();
     Write delete = Write.delete(Row.of("shop", KEY.shop()).withValue("item", KEY.item()));
-    WriteResult original = scenario.await(table.writeAsync(delete, "key"));
+    String key = new TimedKeys(scenario.simulation::getTrueTimeMicros).getKey("key");
+    WriteResult original = scenario.await(table.writeAsync(delete, key));
 
     scenario.awaitLeader().getHost().setClockOffset(Duration.ofHours(1));
     scenario.runMillis(2000);
     scenario.await(scenario.client.write(Scenario.setStock(KEY, 1)));
     scenario.runMillis(100);
-    assertThat(scenario.await(table.writeAsync(delete, "key"))).isEqualTo(original);
+    assertThat(scenario.await(table.writeAsync(delete, key))).isEqualTo(original);
 
     scenario.runMillis(12_000);
     scenario.await(scenario.client.write(Scenario.setStock(KEY, 1)));
     scenario.runMillis(100);
-    assertThat(scenario.await(table.writeAsync(delete, "key"))).isNotEqualTo(original);
+    assertThatThrownBy(() -> scenario.await(table.writeAsync(delete, key)))
+        .hasRootCauseInstanceOf(OutcomeUnknownException.class);
   }
 
   @Test

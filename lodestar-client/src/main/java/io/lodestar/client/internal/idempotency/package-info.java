@@ -1,0 +1,2 @@
+/** The administration of idempotency keys. */
+package io.lodestar.client.internal.idempotency;
