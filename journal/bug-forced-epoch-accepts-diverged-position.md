@@ -1,6 +1,6 @@
 # After a forced epoch, a reader of discarded changes resumed with no error
 
-Status: fixed.
+Status: fixed. [Terms](positions.md#terms) have since replaced the search below.
 
 - **Found by** an independent tester (a model) of the [comparison with history](bug-log-behind-history-drifts.md).
 - **Symptom:** History ends at offset 200. Older disks, which end at 100, take 50 writes during a blob outage, and a reader saves offset 150. After `node confirm-disk --force` that position was accepted, so the reader kept 50 discarded changes and skipped offsets 100 to 149 of history. While the conflict was reported, streams and scans still answered from the older log.

@@ -133,7 +133,7 @@ class KeyPruningIT {
     TableScan scan = client.openTable("k_int").newScan();
     ScanPlan plan = scan.filterIn("k", List.of(-7)).plan();
 
-    assertThat(plan.getSelectedEndOffsets()).hasSize(1);
+    assertThat(plan.getSelectedEndOffsets().getBuckets()).hasSize(1);
     assertThat(plan.getEndOffsets()).isEqualTo(scan.plan().getEndOffsets());
     assertThat(readValues(scan.filterIn("k", List.of()))).isEmpty();
     assertThat(runQuery("FROM k_int_changelog WHERE k IN (0.5, 1.5)").expectExitCode(0).out())

@@ -100,7 +100,10 @@ class ScanIT {
       }
       results.forEach(CompletableFuture::join);
       Checkpoint checkpoint =
-          new Checkpoint(table.newScan().plan().getEndOffsets(), Instant.now(), Map.copyOf(stocks));
+          new Checkpoint(
+              table.newScan().plan().getEndOffsets().getOffsets(),
+              Instant.now(),
+              Map.copyOf(stocks));
       CHECKPOINTS.add(checkpoint);
       assertThat(readStocks(table.newScan())).isEqualTo(stocks);
       Polling.waitUntil(

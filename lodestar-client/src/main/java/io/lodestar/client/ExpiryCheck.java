@@ -64,11 +64,13 @@ final class ExpiryCheck {
     List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
     return finder
         .findEarliestOffsets(buckets)
-        .thenCombine(finder.findEndOffsets(buckets), Offsets::new)
+        .thenCombine(
+            finder.findEndOffsets(buckets),
+            (earliest, end) -> new Offsets(earliest.getOffsets(), end.getOffsets()))
         .thenCombine(
             finder.findOffsetsAt(buckets, cutoffMicros),
             (offsets, cutoffOffsets) -> {
-              long expiredCount = countChanges(offsets.earliest(), cutoffOffsets);
+              long expiredCount = countChanges(offsets.earliest(), cutoffOffsets.getOffsets());
               return expiredCount == 0
                   ? Optional.empty()
                   : Optional.of(

@@ -114,7 +114,7 @@ final class RestoreCall {
               if (failure != null) {
                 throw explainFailure(ClientContext.convertFailure(failure));
               }
-              return request.withEndOffsets(source, Longs.toArray(offsets.values()));
+              return request.withEndOffsets(source, Longs.toArray(offsets.getOffsets().values()));
             });
   }
 

@@ -405,12 +405,6 @@ public final class RaftReplica {
     return state.membership.hasDepartedMember(state.commitIndex) ? 0 : state.intactCommitIndex;
   }
 
-  /** Returns the index before the entries of the log's last term, or one below the log start. */
-  public long findPreviousTermEndIndex() {
-    TermAndIndex end = state.getLogEnd();
-    return state.findLastIndex(new TermAndIndex(end.term() - 1, end.index()));
-  }
-
   public long getCommitIndex() {
     return state.commitIndex;
   }

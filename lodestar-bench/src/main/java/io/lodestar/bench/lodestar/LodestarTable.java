@@ -31,6 +31,7 @@ import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.RowBuilder;
@@ -138,9 +139,10 @@ final class LodestarTable implements StoreTable {
   public List<BucketOffsets> getBucketOffsets() {
     Map<Integer, Long> earliestOffsets =
         waitForResult(
-            table.getInfo().options().containsKey("retention")
-                ? offsetFinder.findEarliestOffsetsInHistory(buckets)
-                : offsetFinder.findEarliestOffsets(buckets));
+                table.getInfo().options().containsKey("retention")
+                    ? offsetFinder.findEarliestOffsetsInHistory(buckets)
+                    : offsetFinder.findEarliestOffsets(buckets))
+            .getOffsets();
     Map<Integer, BucketStatus> statuses =
         waitForResult(offsetFinder.findStatuses(buckets, STATUS_TIMEOUT));
     checkState(
@@ -167,6 +169,7 @@ final class LodestarTable implements StoreTable {
   public long[] getEndOffsets(int[] selectedBuckets) {
     long[] endOffsets = new long[buckets.size()];
     waitForResult(offsetFinder.findEndOffsets(Ints.asList(selectedBuckets)))
+        .getOffsets()
         .forEach((bucket, offset) -> endOffsets[bucket] = offset);
     return endOffsets;
   }
@@ -217,7 +220,9 @@ final class LodestarTable implements StoreTable {
     return new LodestarStream(
         table.openStream(
             options
-                .withStart(new StreamStart.AtOffsets(startOffsets))
+                .withStart(
+                    new StreamStart.AtOffsets(
+                        TablePosition.ofBareOffsets(startOffsets).bindToTable(table.getInfo())))
                 .withColumns(columns.length == allColumns.length ? null : getNames(columns))),
         converter,
         columns);

@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -135,7 +136,7 @@ public final class CommandEndpoint implements Endpoint {
   /** A stream that follows is killed after 10 to 30 s, so a named reader has to resume. */
   @Override
   public ChangeSource openStream(StreamQuery query) {
-    Map<String, String> options = TextFormats.formatStreamQuery(query);
+    Map<String, String> options = formats.formatStreamQuery(query);
     if (query.start() == StreamQuery.Start.NAMED_READER) {
       options.put("reader", StreamQuery.READER_NAME);
       options.put("commit", "printed");
@@ -151,6 +152,11 @@ public final class CommandEndpoint implements Endpoint {
       process = startCommand(options, "changes", tableName);
     }
     return process.getOutput().toChangeSource(formats::parseChange);
+  }
+
+  /** Call it before the first stream from offsets. */
+  public void bindToTable(UUID tableUuid) {
+    formats.bindToTable(tableUuid);
   }
 
   /** Kills the process of the newest stream that follows. */

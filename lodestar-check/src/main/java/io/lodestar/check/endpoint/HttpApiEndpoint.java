@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,11 @@ public final class HttpApiEndpoint implements Endpoint {
     this.addresses = addresses;
     this.tableName = tableName;
     formats = new TextFormats(schema);
+  }
+
+  /** Call it before the first stream from offsets. */
+  public void bindToTable(UUID tableUuid) {
+    formats.bindToTable(tableUuid);
   }
 
   /** Returns whether a stream starts at the saved {@code position}. */
@@ -124,7 +130,7 @@ public final class HttpApiEndpoint implements Endpoint {
 
   @Override
   public ChangeSource openStream(StreamQuery query) {
-    Map<String, String> parameters = TextFormats.formatStreamQuery(query);
+    Map<String, String> parameters = formats.formatStreamQuery(query);
     parameters.put("follow", String.valueOf(query.follows()));
     return requestLines("changes", parameters).toChangeSource(formats::parseChange);
   }

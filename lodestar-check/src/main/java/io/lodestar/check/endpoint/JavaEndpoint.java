@@ -25,6 +25,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,7 +133,7 @@ public final class JavaEndpoint implements Endpoint {
     ScanPlan plan = scan.plan();
     List<Row> rows = new ArrayList<>();
     plan.forEachRow(rows::add);
-    return new ScanResult(rows, plan.getEndOffsets());
+    return new ScanResult(rows, plan.getEndOffsets().getOffsets());
   }
 
   @Override
@@ -141,7 +142,9 @@ public final class JavaEndpoint implements Endpoint {
         switch (query.start()) {
           case EARLIEST -> StreamStart.EARLIEST;
           case LATEST -> StreamStart.LATEST;
-          case OFFSETS -> new StreamStart.AtOffsets(query.offsets());
+          case OFFSETS ->
+              new StreamStart.AtOffsets(
+                  TablePosition.ofBareOffsets(query.offsets()).bindToTable(getTable().getInfo()));
           case TIME -> new StreamStart.AtTime(TextFormats.toInstant(query.timeMicros()));
           case NAMED_READER ->
               throw new IllegalArgumentException("only the command line commits by itself");

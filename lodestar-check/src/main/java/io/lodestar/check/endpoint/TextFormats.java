@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,15 @@ public final class TextFormats {
 
   private final Schema schema;
 
+  private String tableElement = "";
+
   TextFormats(Schema schema) {
     this.schema = schema;
+  }
+
+  /** Makes start offsets name this table, so that they are those of its current epochs. */
+  void bindToTable(UUID tableUuid) {
+    tableElement = ",table:" + tableUuid;
   }
 
   public static long toMicros(Instant time) {
@@ -107,14 +115,14 @@ public final class TextFormats {
   }
 
   /** Returns the start and the columns of a stream, under their names in the HTTP API. */
-  static Map<String, String> formatStreamQuery(StreamQuery query) {
+  Map<String, String> formatStreamQuery(StreamQuery query) {
     Map<String, String> parameters = new TreeMap<>();
     parameters.put(
         "from",
         switch (query.start()) {
           case EARLIEST, NAMED_READER -> "earliest";
           case LATEST -> "latest";
-          case OFFSETS -> formatOffsets(query.offsets(), 0);
+          case OFFSETS -> formatOffsets(query.offsets(), 0) + tableElement;
           case TIME -> toInstant(query.timeMicros()).toString();
         });
     if (query.columns() != null) {

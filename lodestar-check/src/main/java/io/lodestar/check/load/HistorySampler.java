@@ -51,7 +51,7 @@ final class HistorySampler {
   Runnable createCatchUpCheck() {
     Supplier<TablePosition> endOffsets =
         Suppliers.memoize(() -> finder.findEndOffsets(buckets).join());
-    return () -> checkTieredOffsets(endOffsets.get());
+    return () -> checkTieredOffsets(endOffsets.get().getOffsets());
   }
 
   private void checkTieredOffsets(Map<Integer, Long> endOffsets) {

@@ -23,6 +23,7 @@ import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.client.stream.NamedReaders;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import java.time.Duration;
@@ -107,6 +108,8 @@ public final class Recorder implements AutoCloseable {
             schema,
             Duration.ofMillis(700),
             MAX_OPEN_ATTEMPT_COUNT);
+    command.bindToTable(longTimeoutClient.getTable().getInfo().uuid());
+    http.bindToTable(longTimeoutClient.getTable().getInfo().uuid());
     history = new HistorySampler(log, longTimeoutClient.getTable(), command);
     retentionProbe = new RetentionProbe(log, servers, tableName + "_expiring", replicaCount);
     List<String> serverList = Splitter.on(',').splitToList(servers);
@@ -317,9 +320,13 @@ public final class Recorder implements AutoCloseable {
                       longTimeoutClient
                           .getTable()
                           .getReaders()
-                          .commitOffsets("sampler", offsets))));
+                          .commitOffsets(
+                              "sampler",
+                              TablePosition.ofBareOffsets(offsets)
+                                  .bindToTable(longTimeoutClient.getTable().getInfo())))));
       log.addEvent(
-          new ReaderOffsets(shortTimeoutClient.getTable().getReaders().findOffsets("sampler")));
+          new ReaderOffsets(
+              shortTimeoutClient.getTable().getReaders().findOffsets("sampler").getOffsets()));
     }
   }
 
@@ -333,10 +340,12 @@ public final class Recorder implements AutoCloseable {
           _ -> true);
     } catch (UnavailableException e) {
       if (String.valueOf(e.getMessage()).contains(Failure.NEW_EPOCH_MESSAGE)) {
-        // Plain offsets are trusted. They are right, because the loss of one node loses no write.
+        // Without epochs, the offsets mean the current ones. They are right, because the loss of
+        // one node loses no write.
         NamedReaders readers = longTimeoutClient.getTable().getReaders();
         readers.commitOffsets(
-            StreamQuery.READER_NAME, Map.copyOf(readers.findOffsets(StreamQuery.READER_NAME)));
+            StreamQuery.READER_NAME,
+            readers.findOffsets(StreamQuery.READER_NAME).withEpochs(Map.of()));
       }
       throw e;
     }

@@ -42,7 +42,8 @@ final class RetentionProbe implements AutoCloseable {
             startNanos, table.upsertRow(Row.of("id", 0)).offset(), RETENTION.toNanos()));
     try (ChangeStream stream = table.openStream(StreamOptions.DEFAULT.withPreferHistory(true))) {
       log.addEvent(
-          new EarliestOffset(log.getNanos(), requireNonNull(stream.getStartOffsets().get(0))));
+          new EarliestOffset(
+              log.getNanos(), requireNonNull(stream.getStartOffsets().getOffsets().get(0))));
     }
   }
 

@@ -27,6 +27,7 @@ import io.lodestar.core.schema.Column;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -151,7 +152,8 @@ final class ReusedNameClient implements AutoCloseable {
     log.addEvent(new TableRows(startNanos, table.getInfo().uuid(), writeIds));
     // Offset 0 exists in every table, so only the table's identity can cause a refusal.
     savedPosition =
-        plan.getEndOffsets().withOffsets(Maps.transformValues(plan.getEndOffsets(), _ -> 0L));
+        plan.getEndOffsets()
+            .withOffsets(Maps.transformValues(plan.getEndOffsets().getOffsets(), _ -> 0L));
   }
 
   private void usePosition(Table table, TablePosition position) {
@@ -172,6 +174,16 @@ final class ReusedNameClient implements AutoCloseable {
             startNanos,
             tableUuid,
             isAccepted(() -> table.newScan().asOfEndOffsets(position).forEachRow(_ -> {}))));
+    // These bare offsets could have been saved from the earlier table.
+    var bare = StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(Map.of(0, 1L)));
+    log.addEvent(
+        new PositionUse(
+            "java bare offsets",
+            startNanos,
+            tableUuid,
+            isAccepted(() -> table.openStream(bare).close())));
+    log.addEvent(
+        new PositionUse("http bare offsets", startNanos, tableUuid, http.acceptsPosition("0:1")));
     log.addEvent(
         new PositionUse("http", startNanos, tableUuid, http.acceptsPosition(position.toString())));
   }

@@ -1,10 +1,8 @@
 package io.lodestar.cli.sql;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.history.KeyLocator;
 import io.lodestar.client.internal.stream.OffsetFinder;
@@ -12,6 +10,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
@@ -46,7 +45,7 @@ record ChangelogRelation(
     Table table,
     Schema schema,
     StreamStart start,
-    Supplier<Map<Integer, Long>> endOffsets,
+    Supplier<TablePosition> endOffsets,
     List<InList> keyFilter)
     implements Relation {
   /** Each stream has its own connections, and decodes cold history on several threads. */
@@ -69,7 +68,7 @@ record ChangelogRelation(
       boolean isRequested = Arrays.stream(fields).anyMatch(requested -> requested == field);
       getters.add(newGetter(allFields.get(field), isRequested ? columns : new HashSet<>()));
     }
-    Map<Integer, Long> ends = endOffsets.get();
+    TablePosition ends = endOffsets.get();
     keyFilter.forEach(list -> columns.add(schema.getColumn(list.column()).name()));
     List<Integer> selectedBuckets =
         BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), keyFilter);
@@ -79,7 +78,7 @@ record ChangelogRelation(
         BucketPruner.selectsKeys(schema, keyFilter)
             && selectedBuckets.size() <= MAX_STREAM_COUNT
             && selectedBuckets.stream()
-                .anyMatch(bucket -> requireNonNull(ends.get(bucket)) > 2 * KeyLocator.MAX_GAP);
+                .anyMatch(bucket -> ends.getOffset(bucket) > 2 * KeyLocator.MAX_GAP);
     return (probesKeys
             ? divideByMatches(options, selectedBuckets, ends)
             : divideByBuckets(options, selectedBuckets, ends, count))
@@ -89,7 +88,7 @@ record ChangelogRelation(
   }
 
   private Stream<StreamOptions> divideByBuckets(
-      StreamOptions options, List<Integer> buckets, Map<Integer, Long> ends, int count) {
+      StreamOptions options, List<Integer> buckets, TablePosition ends, int count) {
     int partitionSize =
         Math.max(1, Math.ceilDiv(buckets.size(), Math.min(count, MAX_STREAM_COUNT)));
     return Lists.partition(buckets, partitionSize).stream()
@@ -98,15 +97,13 @@ record ChangelogRelation(
                 options
                     .withStart(start)
                     .withBuckets(part)
-                    .withEnd(
-                        new StreamEnd.AtOffsets(
-                            Maps.toMap(part, bucket -> requireNonNull(ends.get(bucket))))));
+                    .withEnd(new StreamEnd.AtOffsets(ends.selectBuckets(part))));
   }
 
   private Stream<StreamOptions> divideByMatches(
-      StreamOptions options, List<Integer> buckets, Map<Integer, Long> ends) {
+      StreamOptions options, List<Integer> buckets, TablePosition ends) {
     var finder = new OffsetFinder(getContext(table));
-    Map<Integer, Long> starts =
+    TablePosition starts =
         getContext(table)
             .getClient()
             .await(
@@ -115,18 +112,22 @@ record ChangelogRelation(
                         ? finder.findOffsetsAt(buckets, Timestamps.toMicros(time))
                         : finder.findEarliestOffsetsInHistory(buckets));
     List<OffsetRange> ranges = new ArrayList<>();
-    starts.forEach(
-        (bucket, offset) ->
-            ranges.add(
-                new OffsetRange(
-                    bucket, offset, Math.max(offset, requireNonNull(ends.get(bucket))))));
+    starts
+        .getOffsets()
+        .forEach(
+            (bucket, offset) ->
+                ranges.add(
+                    new OffsetRange(bucket, offset, Math.max(offset, ends.getOffset(bucket)))));
     return KeyLocator.findRanges(table, keyFilter, ranges).stream()
         .map(
             range ->
                 options
                     .withBuckets(List.of(range.bucket()))
                     .withStart(
-                        new StreamStart.AtOffsets(Map.of(range.bucket(), range.startOffset())))
+                        new StreamStart.AtOffsets(
+                            starts
+                                .selectBuckets(List.of(range.bucket()))
+                                .withOffset(range.bucket(), range.startOffset())))
                     .withEnd(new StreamEnd.AtOffsets(Map.of(range.bucket(), range.endOffset()))));
   }
 

@@ -10,6 +10,7 @@ import io.lodestar.client.history.TableScan;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableDefinition;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.DataType;
@@ -44,7 +45,7 @@ final class SqlCatalog {
   private static final Pattern UNKNOWN_TABLE = Pattern.compile("Catalog Error: Table ");
   private static final Pattern UNKNOWN_COLUMN = Pattern.compile("Binder Error: .*[Cc]olumn");
 
-  private record OpenTable(Table table, Schema schema, Supplier<Map<Integer, Long>> endOffsets) {}
+  private record OpenTable(Table table, Schema schema, Supplier<TablePosition> endOffsets) {}
 
   private final Lodestar client;
   private final EmbeddedDatabase database;
@@ -197,7 +198,7 @@ final class SqlCatalog {
   private Relation getChanges(String name, @Nullable Instant time, @Nullable Instant endTime) {
     OpenTable open = openTable(name);
     StreamStart start = time == null ? StreamStart.EARLIEST : new StreamStart.AtTime(time);
-    Supplier<Map<Integer, Long>> endOffsets = open.endOffsets();
+    Supplier<TablePosition> endOffsets = open.endOffsets();
     if (time != null && endTime != null) {
       checkArgument(!time.isAfter(endTime), "the start %s is after the end %s", time, endTime);
       start = new StreamStart.AtTime(time.plus(1, ChronoUnit.MICROS));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
@@ -17,7 +18,6 @@ import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.launcher.LocalNode;
@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -152,24 +153,6 @@ class NodeLifecycleIT {
     }
   }
 
-  /** That format has no epochs. {@code split} must have no filter. */
-  private static byte[] encodeInFormatVersion1(ScanSplit split) {
-    var output = new ByteWriter();
-    output.writeByte(1);
-    output.writeLong(split.tableUuid().getMostSignificantBits());
-    output.writeLong(split.tableUuid().getLeastSignificantBits());
-    output.writeVarInt(split.columns().size());
-    split.columns().forEach(output::writeVarInt);
-    output.writeVarInt(0);
-    output.writeVarInt(split.ranges().size());
-    for (VersionRange range : split.ranges()) {
-      output.writeVarInt(range.bucket());
-      output.writeVarLong(range.startVersion());
-      output.writeVarLong(range.endOffset());
-    }
-    return output.toByteArray();
-  }
-
   /** The offsets are tiered, so a scan notices the epoch without any leader. */
   private static void assertEarlierEpochIsRefused(ClusterFixture cluster, Table table) {
     Polling.waitUntil(
@@ -181,7 +164,14 @@ class NodeLifecycleIT {
         });
     ScanSplit split = table.newScan().plan().getSplits(1).getFirst();
     assertThat(ScanSplit.fromBytes(split.toBytes()).epochs()).hasSize(6).doesNotContainValue(0);
-    ScanSplit legacySplit = ScanSplit.fromBytes(encodeInFormatVersion1(split));
+    ScanSplit legacySplit =
+        new ScanSplit(
+            split.tableUuid(),
+            split.columns(),
+            split.filter(),
+            split.ranges(),
+            Maps.transformValues(split.epochs(), _ -> 0),
+            Map.of());
     TablePosition legacy = legacySplit.getEndOffsets();
 
     String expected = "recovered after the loss of replicas";

@@ -59,7 +59,9 @@ class ColdReadBenchmark {
         changeCount += decoder.applyAsLong(stream.poll(Duration.ofSeconds(1)), stream.getColumns());
       }
       assertThat(changeCount)
-          .isEqualTo(sumOffsets(stream.getPositions()) - sumOffsets(stream.getStartOffsets()));
+          .isEqualTo(
+              sumOffsets(stream.getPositions().getOffsets())
+                  - sumOffsets(stream.getStartOffsets().getOffsets()));
     }
     Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow().minus(startCpu);
     System.out.printf(

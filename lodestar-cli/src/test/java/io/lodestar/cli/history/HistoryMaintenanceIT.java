@@ -139,7 +139,7 @@ class HistoryMaintenanceIT {
 
       try (var stream =
           model.getTable().openStream(StreamOptions.DEFAULT.withPreferHistory(true))) {
-        assertThat(stream.getStartOffsets().values()).allMatch(offset -> offset > 0);
+        assertThat(stream.getStartOffsets().getOffsets().values()).allMatch(offset -> offset > 0);
       }
     }
   }

@@ -146,7 +146,7 @@ final class ModelTable implements AutoCloseable {
   /** Checks the stream from the earliest offsets, the current rows and lookups. */
   void verifyViews() {
     try (ChangeStream stream = table.openStream(StreamOptions.DEFAULT.withEnd(StreamEnd.CURRENT))) {
-      Map<Integer, Long> positions = new TreeMap<>(stream.getStartOffsets());
+      Map<Integer, Long> positions = new TreeMap<>(stream.getStartOffsets().getOffsets());
       stream.forEachChange(
           change -> {
             assertThat(change.offset())

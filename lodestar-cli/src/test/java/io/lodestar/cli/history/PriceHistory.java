@@ -194,7 +194,9 @@ final class PriceHistory {
 
   private void awaitTiering() {
     long changeCount =
-        table.newScan().plan().getEndOffsets().values().stream().mapToLong(Long::longValue).sum();
+        table.newScan().plan().getEndOffsets().getOffsets().values().stream()
+            .mapToLong(Long::longValue)
+            .sum();
     inspector.awaitHead(
         "all changes are tiered",
         head -> Arrays.stream(head.tiered().offsets()).sum() == changeCount);

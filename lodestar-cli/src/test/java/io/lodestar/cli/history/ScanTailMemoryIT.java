@@ -58,7 +58,7 @@ class ScanTailMemoryIT {
               head -> Arrays.stream(head.tiered().offsets()).sum() == ROW_COUNT);
       var endOffsets = table.newScan().plan().getEndOffsets();
       List<OffsetRange> ranges =
-          endOffsets.entrySet().stream()
+          endOffsets.getOffsets().entrySet().stream()
               .map(entry -> new OffsetRange(entry.getKey(), 0, entry.getValue()))
               .toList();
       var source =

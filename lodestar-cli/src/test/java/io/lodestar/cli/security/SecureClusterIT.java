@@ -147,7 +147,7 @@ class SecureClusterIT {
       assertDenied(run("analyst", "", "readers", "orders", "--delete", "pricing"), "admin");
       assertDenied(
           run("analyst", "", "readers", "orders", "--set-owner", "pricing=analyst"), "admin");
-      assertThat(readers.findOffsets("pricing")).isEqualTo(Map.of(0, 0L));
+      assertThat(readers.findOffsets("pricing").getOffsets()).isEqualTo(Map.of(0, 0L));
     }
 
     assertThat(
@@ -179,7 +179,7 @@ class SecureClusterIT {
   void writerFindsOnlyEndOffsets() {
     try (Lodestar client = connect("writer")) {
       var finder = new OffsetFinder(getContext(client.openTable("orders")));
-      assertThat(finder.findEndOffsets(List.of(0)).join().get(0)).isPositive();
+      assertThat(finder.findEndOffsets(List.of(0)).join().getOffsets().get(0)).isPositive();
       assertThatThrownBy(() -> finder.findOffsetsAsOf(List.of(0), 0).join())
           .hasMessageContaining("lacks the read permission");
     }

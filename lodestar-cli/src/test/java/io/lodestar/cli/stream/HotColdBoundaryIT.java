@@ -91,7 +91,7 @@ class HotColdBoundaryIT {
         Thread.sleep(50);
       }
       faults.get();
-      finalOffsets = finder.findEndOffsets(BUCKETS).get();
+      finalOffsets = finder.findEndOffsets(BUCKETS).get().getOffsets();
 
       for (var reader : readers) {
         assertThat(reader.get().checkAcknowledgments()).isEqualTo(workload.getChangeCount());
@@ -172,7 +172,7 @@ class HotColdBoundaryIT {
             remainingCount--;
           }
         }
-        assertThat(stream.getPositions()).isEqualTo(checker.getPositions());
+        assertThat(stream.getPositions().getOffsets()).isEqualTo(checker.getPositions());
       }
       Thread.sleep(finalOffsets != null ? 0 : random.nextInt(3000));
     }
@@ -181,7 +181,7 @@ class HotColdBoundaryIT {
 
   private long countChanges(StreamOptions options) {
     try (ChangeStream stream = table.openStream(options.withEnd(StreamEnd.CURRENT))) {
-      var checker = workload.new Checker(stream.getStartOffsets());
+      var checker = workload.new Checker(stream.getStartOffsets().getOffsets());
       stream.forEachChange(checker::checkChange);
       return checker.checkAcknowledgments();
     }

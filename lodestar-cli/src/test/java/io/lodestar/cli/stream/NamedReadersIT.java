@@ -87,8 +87,8 @@ class NamedReadersIT {
       String expected = "offset 4 is beyond the end offset 3 of bucket 0";
       readers.commitOffsets("job", Map.of(0, 3L));
 
-      for (Map<Integer, Long> offsets :
-          List.of(Map.of(0, 4L), readers.findOffsets("job").withOffset(0, 4))) {
+      for (TablePosition offsets :
+          List.of(TablePosition.parse("0:4"), readers.findOffsets("job").withOffset(0, 4))) {
         assertThatThrownBy(() -> readers.commitOffsets("job", offsets)).hasMessage(expected);
       }
       CliRun run =
@@ -103,8 +103,8 @@ class NamedReadersIT {
               "--server=" + cluster.getServers());
 
       assertThat(run.err()).contains("beyond the end");
-      assertThat(readers.findOffsets("new")).isEmpty();
-      assertThat(readers.findOffsets("job")).isEqualTo(Map.of(0, 3L));
+      assertThat(readers.findOffsets("new").getOffsets()).isEmpty();
+      assertThat(readers.findOffsets("job").getOffsets()).isEqualTo(Map.of(0, 3L));
     }
   }
 
@@ -159,7 +159,8 @@ class NamedReadersIT {
       table.getReaders().commitOffsets("partial", Map.of(2, 3L));
       var start = new StreamStart.Committed("partial", StreamStart.EARLIEST);
       try (ChangeStream stream = table.openStream(StreamOptions.DEFAULT.withStart(start))) {
-        assertThat(stream.getStartOffsets()).isEqualTo(Map.of(0, 0L, 1, 0L, 2, 3L, 3, 0L));
+        assertThat(stream.getStartOffsets().getOffsets())
+            .isEqualTo(Map.of(0, 0L, 1, 0L, 2, 3L, 3, 0L));
       }
       assertThatThrownBy(() -> table.getReaders().commitOffsets("job-1", Map.of(4, 0L)))
           .hasMessage("bucket 4 is outside 0..3 of table 'counters'");

@@ -80,13 +80,15 @@ public final class ScanPlan {
    */
   public List<ScanSplit> getSplits(int splitCount) {
     checkArgument(splitCount >= 1, "splitCount=%s is below 1", splitCount);
-    if (endOffsets.values().stream().allMatch(offset -> offset == 0)) {
+    if (endOffsets.getOffsets().values().stream().allMatch(offset -> offset == 0)) {
       return List.of();
     }
     ClientContext client = getContext(table).getClient();
     var request =
         new HistoryRpcs.SplitRequest(
-            HistoryRpcs.TableReference.of(table.getInfo()), new TreeMap<>(endOffsets), splitCount);
+            HistoryRpcs.TableReference.of(table.getInfo()),
+            new TreeMap<>(endOffsets.getOffsets()),
+            splitCount);
     return client.await(() -> client.call(HistoryRpcs.SPLIT_SCAN, request)).splits().stream()
         .map(this::createSplit)
         .toList();
@@ -95,7 +97,7 @@ public final class ScanPlan {
   /** Opens one reader of all rows. */
   public ScanReader openReader(ScanMemory memory) {
     List<VersionRange> ranges =
-        endOffsets.entrySet().stream()
+        endOffsets.getOffsets().entrySet().stream()
             .map(entry -> VersionRange.ofAllRows(entry.getKey(), entry.getValue()))
             .toList();
     return new ScanReader(table, createSplit(ranges), memory);
@@ -148,6 +150,12 @@ public final class ScanPlan {
   }
 
   private ScanSplit createSplit(List<VersionRange> ranges) {
-    return new ScanSplit(table.getInfo().uuid(), columns, filter, ranges, endOffsets.getEpochs());
+    return new ScanSplit(
+        table.getInfo().uuid(),
+        columns,
+        filter,
+        ranges,
+        endOffsets.getEpochs(),
+        endOffsets.getTerms());
   }
 }

@@ -122,7 +122,8 @@ public final class ScanReader implements AutoCloseable {
         split.columns(),
         split.filter(),
         rows.getRemainingRanges(),
-        split.epochs());
+        split.epochs(),
+        split.terms());
   }
 
   @Override

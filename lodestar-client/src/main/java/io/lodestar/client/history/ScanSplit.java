@@ -23,14 +23,16 @@ import java.util.stream.Stream;
  * @param columns the indexes of the selected columns
  * @param ranges the rows to return, in at most one range for each bucket
  * @param epochs for each bucket, the epoch of its end offset, as in {@link TablePosition#getEpochs}
+ * @param terms the same for {@link TablePosition#getTerms}
  */
 public record ScanSplit(
     UUID tableUuid,
     List<Integer> columns,
     List<ColumnPredicate> filter,
     List<VersionRange> ranges,
-    Map<Integer, Integer> epochs) {
-  private static final int FORMAT_VERSION = 3;
+    Map<Integer, Integer> epochs,
+    Map<Integer, Integer> terms) {
+  private static final int FORMAT_VERSION = 4;
 
   /** Stands for an {@link InList} where a comparison has its operator. */
   private static final int IN_LIST_CODE = 127;
@@ -39,7 +41,9 @@ public record ScanSplit(
     columns = List.copyOf(columns);
     filter = List.copyOf(filter);
     ranges = List.copyOf(ranges);
-    epochs = TablePosition.of(tableUuid, mapEndOffsets(ranges), epochs).getEpochs();
+    TablePosition end = TablePosition.of(tableUuid, mapEndOffsets(ranges), epochs).withTerms(terms);
+    epochs = end.getEpochs();
+    terms = end.getTerms();
   }
 
   /** Creates a split whose offsets apply to any epoch. */
@@ -48,35 +52,33 @@ public record ScanSplit(
       List<Integer> columns,
       List<ColumnPredicate> filter,
       List<VersionRange> ranges) {
-    this(tableUuid, columns, filter, ranges, Map.of());
+    this(tableUuid, columns, filter, ranges, Map.of(), Map.of());
   }
 
   /** Returns the position as of which the rows are read. */
   public TablePosition getEndOffsets() {
-    return TablePosition.of(tableUuid, mapEndOffsets(ranges), epochs);
+    return TablePosition.of(tableUuid, mapEndOffsets(ranges), epochs).withTerms(terms);
   }
 
   /** Decodes the result of {@link #toBytes}, or throws {@link MalformedDataException}. */
   public static ScanSplit fromBytes(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
     int version = input.readByte();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 3 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "the split has format version " + version + "; expected 1.." + FORMAT_VERSION);
+          "the split has format version " + version + "; expected 3.." + FORMAT_VERSION);
     }
     var tableUuid = new UUID(input.readLong(), input.readLong());
     List<Integer> columns = readList(input, input::readVarInt);
     List<ColumnPredicate> filter = readList(input, () -> readPredicate(input));
-    List<VersionRange> ranges = readList(input, () -> readRange(version, input));
-    Map<Integer, Integer> epochs = new TreeMap<>();
-    if (version == 1) {
-      epochs.putAll(TablePosition.ofLegacyOffsets(tableUuid, mapEndOffsets(ranges)).getEpochs());
-    } else {
-      for (int remainingCount = input.readCount(); remainingCount > 0; remainingCount--) {
-        epochs.put(input.readVarInt(), input.readVarInt());
-      }
-    }
-    return new ScanSplit(tableUuid, columns, filter, ranges, epochs);
+    List<VersionRange> ranges = readList(input, () -> readRange(input));
+    return new ScanSplit(
+        tableUuid,
+        columns,
+        filter,
+        ranges,
+        readMap(input),
+        version < 4 ? Map.of() : readMap(input));
   }
 
   public byte[] toBytes() {
@@ -95,13 +97,26 @@ public record ScanSplit(
       output.writeVarLong(range.endOffset());
       output.writeVarLong(range.endVersion());
     }
-    output.writeVarInt(epochs.size());
-    epochs.forEach(
-        (bucket, epoch) -> {
-          output.writeVarInt(bucket);
-          output.writeVarInt(epoch);
-        });
+    writeMap(epochs, output);
+    writeMap(terms, output);
     return output.toByteArray();
+  }
+
+  private static void writeMap(Map<Integer, Integer> values, ByteWriter output) {
+    output.writeVarInt(values.size());
+    values.forEach(
+        (bucket, value) -> {
+          output.writeVarInt(bucket);
+          output.writeVarInt(value);
+        });
+  }
+
+  private static Map<Integer, Integer> readMap(ByteReader input) {
+    Map<Integer, Integer> values = new TreeMap<>();
+    for (int remainingCount = input.readCount(); remainingCount > 0; remainingCount--) {
+      values.put(input.readVarInt(), input.readVarInt());
+    }
+    return values;
   }
 
   private static void writePredicate(ColumnPredicate predicate, ByteWriter output) {
@@ -125,13 +140,11 @@ public record ScanSplit(
         : new Comparison(column, Comparison.Operator.fromCode(code), input.readSizedBytes());
   }
 
-  /** Before version 3, the versions end at the end offset. */
-  private static VersionRange readRange(int version, ByteReader input) {
+  private static VersionRange readRange(ByteReader input) {
     int bucket = input.readVarInt();
     long startVersion = input.readVarLong();
     long endOffset = input.readVarLong();
-    return new VersionRange(
-        bucket, startVersion, version < 3 ? endOffset : input.readVarLong(), endOffset);
+    return new VersionRange(bucket, startVersion, input.readVarLong(), endOffset);
   }
 
   private static Map<Integer, Long> mapEndOffsets(List<VersionRange> ranges) {

@@ -2,7 +2,6 @@ package io.lodestar.client.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.client.internal.ClientInternals.getContext;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
@@ -23,6 +22,7 @@ import io.lodestar.core.row.InList;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -102,31 +102,42 @@ public final class TableScan {
 
   /** Reads only the given buckets, each as it was just after the change at its offset. */
   public TableScan asOfOffsets(Map<Integer, Long> offsets) {
+    return asOfOffsets(TablePosition.ofBareOffsets(offsets));
+  }
+
+  /** Like {@link #asOfOffsets(Map)}, but fails for another table or a lost epoch. */
+  public TableScan asOfOffsets(TablePosition offsets) {
     Map<Integer, Long> endOffsets = new TreeMap<>();
-    offsets.forEach(
-        (bucket, offset) -> {
-          checkArgument(
-              offset >= 0 && offset < Long.MAX_VALUE,
-              "offset %s of bucket %s is out of range",
-              offset,
-              bucket);
-          endOffsets.put(bucket, offset + 1);
-        });
-    return asOfEndOffsets(TablePosition.copyOf(offsets).withOffsets(endOffsets));
+    offsets
+        .getOffsets()
+        .forEach(
+            (bucket, offset) -> {
+              checkArgument(
+                  offset >= 0 && offset < Long.MAX_VALUE,
+                  "offset %s of bucket %s is out of range",
+                  offset,
+                  bucket);
+              endOffsets.put(bucket, offset + 1);
+            });
+    return asOfEndOffsets(offsets.withOffsets(endOffsets));
   }
 
   /**
    * Like {@link #asOfOffsets} with exclusive offsets, such as a stream's position or {@link
    * ScanPlan#getEndOffsets}.
    */
-  public TableScan asOfEndOffsets(Map<Integer, Long> endOffsets) {
-    TablePosition copy = TablePosition.copyOf(endOffsets);
+  public TableScan asOfEndOffsets(TablePosition endOffsets) {
     return new TableScan(
         table,
         columnNames,
         filters,
         (context, buckets) ->
-            checkEndOffsets(context, copy.bindToTable(context.getInfo()), buckets));
+            checkEndOffsets(context, endOffsets.bindToTable(context.getInfo()), buckets));
+  }
+
+  /** Like {@link #asOfEndOffsets(TablePosition)}, for offsets of the table as it is now. */
+  public TableScan asOfEndOffsets(Map<Integer, Long> endOffsets) {
+    return asOfEndOffsets(TablePosition.ofBareOffsets(endOffsets));
   }
 
   /**
@@ -203,7 +214,7 @@ public final class TableScan {
 
   private static TablePosition fetchEndOffsets(TableContext table, List<Integer> buckets) {
     return buckets.isEmpty()
-        ? TablePosition.copyOf(Map.of())
+        ? TablePosition.ofBareOffsets(Map.of())
         : table.getClient().await(() -> new OffsetFinder(table).findEndOffsets(buckets));
   }
 
@@ -225,16 +236,18 @@ public final class TableScan {
   private static TablePosition checkEndOffsets(
       TableContext table, TablePosition allEndOffsets, List<Integer> buckets) {
     TableInfo info = table.getInfo();
-    allEndOffsets.forEach(
-        (bucket, endOffset) -> {
-          checkArgument(
-              bucket >= 0 && bucket < info.bucketCount(),
-              "bucket %s is outside 0..%s",
-              bucket,
-              info.bucketCount() - 1);
-          checkArgument(
-              endOffset >= 0, "end offset %s of bucket %s is negative", endOffset, bucket);
-        });
+    allEndOffsets
+        .getOffsets()
+        .forEach(
+            (bucket, endOffset) -> {
+              checkArgument(
+                  bucket >= 0 && bucket < info.bucketCount(),
+                  "bucket %s is outside 0..%s",
+                  bucket,
+                  info.bucketCount() - 1);
+              checkArgument(
+                  endOffset >= 0, "end offset %s of bucket %s is negative", endOffset, bucket);
+            });
     TablePosition endOffsets = allEndOffsets.selectBuckets(Set.copyOf(buckets));
     ClientContext client = table.getClient();
     HistoryRpcs.HistoryOffsets history =
@@ -242,22 +255,27 @@ public final class TableScan {
             () -> client.call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(info)));
     long[] tieredOffsets = history.tieredOffsets();
     List<Integer> hotBuckets =
-        endOffsets.keySet().stream()
-            .filter(bucket -> requireNonNull(endOffsets.get(bucket)) > tieredOffsets[bucket])
+        endOffsets.getBuckets().stream()
+            .filter(bucket -> endOffsets.getOffset(bucket) > tieredOffsets[bucket])
             .toList();
     TablePosition hotEnd = fetchEndOffsets(table, hotBuckets);
     TablePosition verified =
         client.await(() -> PositionVerifier.verifyWithLeaders(table, endOffsets, hotBuckets));
-    hotEnd.forEach(
-        (bucket, changeCount) -> {
-          long endOffset = requireNonNull(endOffsets.get(bucket));
-          checkArgument(
-              endOffset <= changeCount,
-              "bucket %s has no change at offset %s; its end offset is %s",
-              bucket,
-              endOffset - 1,
-              changeCount);
-        });
-    return PositionVerifier.verifyInHistory(info, verified, history.epochs());
+    hotEnd
+        .getOffsets()
+        .forEach(
+            (bucket, changeCount) -> {
+              long endOffset = endOffsets.getOffset(bucket);
+              checkArgument(
+                  endOffset <= changeCount,
+                  "bucket %s has no change at offset %s; its end offset is %s",
+                  bucket,
+                  endOffset - 1,
+                  changeCount);
+            });
+    TablePosition result = PositionVerifier.verifyScanEnd(table, verified, history.epochs());
+    List<Integer> coldBuckets = new ArrayList<>(result.getBuckets());
+    coldBuckets.removeAll(Set.copyOf(hotBuckets));
+    return result.merge(PositionVerifier.markPublished(result.selectBuckets(coldBuckets)));
   }
 }

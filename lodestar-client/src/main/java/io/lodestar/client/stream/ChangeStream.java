@@ -61,6 +61,12 @@ public interface ChangeStream extends AutoCloseable {
   @Nullable Integer getEpoch(int bucket);
 
   /**
+   * Returns the term of a position at {@code offset}, which is the start offset or follows a change
+   * that the last read returned, in constant time. It is 0 if the term is unknown.
+   */
+  int getTerm(int bucket, long offset);
+
+  /**
    * Runs {@code listener} on the client's event loop whenever changes, the end or a failure arrive.
    * It must not block. It does not run for what arrived earlier, so poll once after this call.
    */

@@ -51,13 +51,22 @@ public interface NamedReaders {
 
   /**
    * Stores the next offsets of some buckets, such as {@link ChangeStream#getPositions}. It fails if
-   * one is below the committed offset, or beyond its bucket's end. Plain offsets therefore need
-   * their buckets' leaders.
+   * one is below the committed offset, or beyond its bucket's end. Offsets without an epoch
+   * therefore need their buckets' leaders.
    */
-  void commitOffsets(String name, Map<Integer, Long> offsets);
+  void commitOffsets(String name, TablePosition position);
+
+  /** Commits {@linkplain TablePosition#ofBareOffsets bare offsets} in generation 0. */
+  default void commitOffsets(String name, Map<Integer, Long> offsets) {
+    commitOffsets(name, TablePosition.ofBareOffsets(offsets));
+  }
 
   /** Of concurrent commits of one bucket, one that a higher one overtakes fails. */
-  CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets);
+  CompletableFuture<?> commitOffsetsAsync(String name, TablePosition position);
+
+  default CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets) {
+    return commitOffsetsAsync(name, TablePosition.ofBareOffsets(offsets));
+  }
 
   /**
    * Fences the reader's workers, and returns its offsets in the new generation. Call it once before

@@ -17,9 +17,10 @@ public sealed interface StreamEnd {
   record Current() implements StreamEnd {}
 
   /** The exclusive end offset of each bucket that is read. The stream waits for it if necessary. */
-  record AtOffsets(Map<Integer, Long> offsets) implements StreamEnd {
-    public AtOffsets {
-      offsets = TablePosition.copyOf(offsets);
+  record AtOffsets(TablePosition offsets) implements StreamEnd {
+    /** Ends at offsets of the table as it is now. */
+    public AtOffsets(Map<Integer, Long> offsets) {
+      this(TablePosition.ofBareOffsets(offsets));
     }
   }
 }

@@ -41,16 +41,19 @@ public sealed interface StreamStart {
     }
   }
 
-  /**
-   * The first offset to read, by bucket. Only these buckets are read. A {@link TablePosition} is
-   * verified against the table and its epochs; any other map is trusted.
-   */
-  record AtOffsets(Map<Integer, Long> offsets) implements StreamStart {
+  /** The first offset to read, by bucket. Only these buckets are read. */
+  record AtOffsets(TablePosition offsets) implements StreamStart {
     public AtOffsets {
-      offsets = TablePosition.copyOf(offsets);
-      offsets.forEach(
-          (bucket, offset) ->
-              checkArgument(offset >= 0, "offset %s of bucket %s is negative", offset, bucket));
+      offsets
+          .getOffsets()
+          .forEach(
+              (bucket, offset) ->
+                  checkArgument(offset >= 0, "offset %s of bucket %s is negative", offset, bucket));
+    }
+
+    /** Starts at {@linkplain TablePosition#ofBareOffsets bare offsets}. */
+    public AtOffsets(Map<Integer, Long> offsets) {
+      this(TablePosition.ofBareOffsets(offsets));
     }
   }
 }

@@ -6,72 +6,80 @@ import com.google.common.collect.Maps;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.history.EpochHistory;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.TableInfo;
 import java.io.Serializable;
-import java.util.AbstractMap;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable map from buckets to offsets, with the table UUID and the bucket epochs that give the
- * offsets their meaning. A stream or scan fails with {@link ErrorCode#FAILED_PRECONDITION} at a
- * position of another table, or at one that a later epoch has invalidated.
+ * The next offsets of some buckets, with what gives them their meaning: the table's UUID, each
+ * bucket's epoch, and the id of the leader term that wrote its last change. A stream or scan fails
+ * with {@link ErrorCode#FAILED_PRECONDITION} at a position of another table, or after a change that
+ * the table no longer has. It is immutable.
  *
- * <p>Save a position with {@link #toString} and restore it with {@link #parse}. A copy into another
- * kind of map keeps only the offsets, which are then trusted as they are. As in every map, {@link
- * #equals} compares only the entries.
+ * <p>Save a position with {@link #toString} and restore it with {@link #parse}.
  */
-@SuppressWarnings("JdkObsolete") // Programs for release 0.2.0 hold positions as SortedMap.
-public final class TablePosition extends AbstractMap<Integer, Long>
-    implements SortedMap<Integer, Long>, Serializable {
-  private static final long serialVersionUID = 1L;
+public final class TablePosition implements Serializable {
+  private static final long serialVersionUID = 2L;
 
   private final @Nullable UUID tableUuid;
   private final TreeMap<Integer, Long> offsets = new TreeMap<>();
   private final TreeMap<Integer, Integer> epochs = new TreeMap<>();
-  private long generation;
+  private final TreeMap<Integer, Integer> terms = new TreeMap<>();
+  private final long generation;
 
   private TablePosition(
-      @Nullable UUID tableUuid, Map<Integer, Long> offsets, Map<Integer, Integer> epochs) {
+      @Nullable UUID tableUuid,
+      Map<Integer, Long> offsets,
+      Map<Integer, Integer> epochs,
+      Map<Integer, Integer> terms,
+      long generation) {
+    checkArgument(generation >= 0, "generation=%s is negative", generation);
     this.tableUuid = tableUuid;
+    this.generation = generation;
     this.offsets.putAll(offsets);
-    for (int bucket : offsets.keySet()) {
-      Integer epoch = epochs.get(bucket);
-      if (epoch != null) {
-        checkArgument(epoch >= 0, "epoch %s of bucket %s is negative", epoch, bucket);
-        this.epochs.put(bucket, epoch);
-      }
-    }
+    offsets.forEach(
+        (bucket, offset) -> {
+          Integer epoch = epochs.get(bucket);
+          if (epoch != null) {
+            checkArgument(epoch >= 0, "epoch %s of bucket %s is negative", epoch, bucket);
+            this.epochs.put(bucket, epoch);
+          }
+          int term = terms.getOrDefault(bucket, TermLog.UNKNOWN);
+          checkArgument(term >= 0, "term %s of bucket %s is negative", term, bucket);
+          if (term != TermLog.UNKNOWN && offset > 0) {
+            this.terms.put(bucket, term);
+          }
+        });
   }
 
   /**
-   * A null {@code tableUuid} matches any table, and a bucket absent from {@code epochs} any epoch.
+   * Creates a position without terms. A bucket that is absent from {@code epochs} is in its current
+   * epoch. With a null {@code tableUuid}, the offsets are {@linkplain #ofBareOffsets bare}.
    */
   public static TablePosition of(
       @Nullable UUID tableUuid, Map<Integer, Long> offsets, Map<Integer, Integer> epochs) {
-    return new TablePosition(tableUuid, offsets, epochs);
-  }
-
-  /** Returns {@code offsets} if it is a position, else a position without a table or epochs. */
-  public static TablePosition copyOf(Map<Integer, Long> offsets) {
-    return offsets instanceof TablePosition position ? position : of(null, offsets, Map.of());
-  }
-
-  /** Converts offsets that release 0.2.0 stored. They fail if any epoch began below them. */
-  public static TablePosition ofLegacyOffsets(
-      @Nullable UUID tableUuid, Map<Integer, Long> offsets) {
-    return of(tableUuid, offsets, Maps.transformValues(offsets, unused -> 0));
+    return new TablePosition(tableUuid, offsets, epochs, Map.of(), 0);
   }
 
   /**
-   * Parses the result of {@link #toString}, or plain {@code BUCKET:OFFSET,...}.
+   * Creates a position that names no table. Streams and commits refuse it wherever the offsets may
+   * once have named other changes; {@link #bindToTable} states that the current ones are meant.
+   */
+  public static TablePosition ofBareOffsets(Map<Integer, Long> offsets) {
+    return of(null, offsets, Map.of());
+  }
+
+  /**
+   * Parses the result of {@link #toString}, or bare {@code BUCKET:OFFSET,...}.
    *
    * @throws IllegalArgumentException if {@code text} is neither
    */
@@ -83,9 +91,35 @@ public final class TablePosition extends AbstractMap<Integer, Long>
     return tableUuid;
   }
 
-  /** Returns the next offset of each bucket. */
+  /** Returns the next offset of each bucket. Alone, these cannot resume a stream safely. */
   public SortedMap<Integer, Long> getOffsets() {
     return Collections.unmodifiableSortedMap(offsets);
+  }
+
+  /** Returns the next offset of {@code bucket}, which this position must have. */
+  public long getOffset(int bucket) {
+    Long offset = offsets.get(bucket);
+    checkArgument(offset != null, "the position has no offset of bucket %s", bucket);
+    return offset;
+  }
+
+  /** Returns the buckets, in ascending order. */
+  public List<Integer> getBuckets() {
+    return List.copyOf(offsets.keySet());
+  }
+
+  public boolean isEmpty() {
+    return offsets.isEmpty();
+  }
+
+  /** Returns the epoch in which each bucket's offset was observed, where that is known. */
+  public Map<Integer, Integer> getEpochs() {
+    return Collections.unmodifiableMap(epochs);
+  }
+
+  /** Returns the id of the term that wrote each bucket's last change, where that is known. */
+  public Map<Integer, Integer> getTerms() {
+    return Collections.unmodifiableMap(terms);
   }
 
   /** Returns the generation of the named reader that this position continues, or 0. */
@@ -95,48 +129,63 @@ public final class TablePosition extends AbstractMap<Integer, Long>
 
   /** Returns this position for a commit in {@code newGeneration}; see {@link NamedReaders}. */
   public TablePosition withGeneration(long newGeneration) {
-    checkArgument(newGeneration >= 0, "generation=%s is negative", newGeneration);
-    TablePosition result = of(tableUuid, offsets, epochs);
-    result.generation = newGeneration;
-    return result;
+    return new TablePosition(tableUuid, offsets, epochs, terms, newGeneration);
   }
 
-  /** Returns the epoch in which each bucket's offset was observed, where that is known. */
-  public Map<Integer, Integer> getEpochs() {
-    return Collections.unmodifiableMap(epochs);
+  /** Replaces all epochs. */
+  public TablePosition withEpochs(Map<Integer, Integer> newEpochs) {
+    return new TablePosition(tableUuid, offsets, newEpochs, terms, generation);
   }
 
-  /** Replaces one offset and keeps its epoch. It copies the position. */
+  /** Replaces all terms, with ids from {@link #getTerms} or {@link ChangeStream#getTerm}. */
+  public TablePosition withTerms(Map<Integer, Integer> newTerms) {
+    return new TablePosition(tableUuid, offsets, epochs, newTerms, generation);
+  }
+
+  /** Like {@link #withOffsets}, for one bucket. */
   public TablePosition withOffset(int bucket, long offset) {
     return withOffsets(Map.of(bucket, offset));
   }
 
-  /** Replaces the offsets of the buckets in {@code newOffsets}, and keeps their epochs. */
+  /** Sets some offsets. A bucket whose offset changes keeps its epoch, but loses its term. */
   public TablePosition withOffsets(Map<Integer, Long> newOffsets) {
-    TablePosition result = withGeneration(generation);
-    result.offsets.putAll(newOffsets);
-    return result;
+    Map<Integer, Long> merged = new TreeMap<>(offsets);
+    merged.putAll(newOffsets);
+    Map<Integer, Integer> keptTerms =
+        Maps.filterKeys(terms, bucket -> Objects.equals(merged.get(bucket), offsets.get(bucket)));
+    return new TablePosition(tableUuid, merged, epochs, keptTerms, generation);
   }
 
   /** Returns the part of this position that is in {@code buckets}. */
   public TablePosition selectBuckets(Collection<Integer> buckets) {
     Map<Integer, Long> selected = new TreeMap<>();
     buckets.forEach(bucket -> selected.computeIfAbsent(bucket, offsets::get));
-    return of(tableUuid, selected, epochs).withGeneration(generation);
+    return new TablePosition(tableUuid, selected, epochs, terms, generation);
   }
 
-  /** Returns the buckets of both positions. Where both have a bucket, {@code other} wins. */
+  /**
+   * Returns the buckets of both positions. Where both have a bucket, or a generation, {@code other}
+   * wins.
+   */
   public TablePosition merge(TablePosition other) {
     checkArgument(
         tableUuid == null || other.tableUuid == null || tableUuid.equals(other.tableUuid),
         "the positions belong to different tables, %s and %s",
         tableUuid,
         other.tableUuid);
-    TablePosition result = of(tableUuid != null ? tableUuid : other.tableUuid, offsets, epochs);
-    result.offsets.putAll(other.offsets);
-    result.epochs.keySet().removeAll(other.offsets.keySet());
-    result.epochs.putAll(other.epochs);
-    result.generation = other.generation != 0 ? other.generation : generation;
+    return new TablePosition(
+        tableUuid != null ? tableUuid : other.tableUuid,
+        mergeValues(offsets, other, other.offsets),
+        mergeValues(epochs, other, other.epochs),
+        mergeValues(terms, other, other.terms),
+        other.generation != 0 ? other.generation : generation);
+  }
+
+  private static <V> Map<Integer, V> mergeValues(
+      Map<Integer, V> values, TablePosition other, Map<Integer, V> otherValues) {
+    Map<Integer, V> result = new TreeMap<>(values);
+    result.keySet().removeAll(other.offsets.keySet());
+    result.putAll(otherValues);
     return result;
   }
 
@@ -154,63 +203,34 @@ public final class TablePosition extends AbstractMap<Integer, Long>
                   + " to a re-created or restored table",
               tableUuid, table.name(), table.uuid()));
     }
-    // Epoch 0 of a legacy position stands for the table's first epoch.
+    // Epoch 0 of a position that release 0.2.0 stored stands for the table's first epoch.
     int firstEpoch = EpochHistory.getFirstEpoch(table);
-    return of(
-            table.uuid(),
-            offsets,
-            Maps.transformValues(epochs, epoch -> Math.max(epoch, firstEpoch)))
-        .withGeneration(generation);
+    return new TablePosition(
+        table.uuid(),
+        offsets,
+        Maps.transformValues(epochs, epoch -> Math.max(epoch, firstEpoch)),
+        terms,
+        generation);
   }
 
-  /** Returns text such as {@code 0:12,1:7,table:UUID,epoch:0}, which {@link #parse} accepts. */
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof TablePosition other
+        && Objects.equals(tableUuid, other.tableUuid)
+        && offsets.equals(other.offsets)
+        && epochs.equals(other.epochs)
+        && terms.equals(other.terms)
+        && generation == other.generation;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(tableUuid, offsets);
+  }
+
+  /** Returns text such as {@code 0:12,1:7,table:UUID,epoch:0,terms:...} for {@link #parse}. */
   @Override
   public String toString() {
     return PositionFormat.format(this);
-  }
-
-  @Override
-  public @Nullable Long get(Object bucket) {
-    return offsets.get(bucket);
-  }
-
-  @Override
-  public boolean containsKey(Object bucket) {
-    return offsets.containsKey(bucket);
-  }
-
-  @Override
-  public Set<Map.Entry<Integer, Long>> entrySet() {
-    return Collections.unmodifiableMap(offsets).entrySet();
-  }
-
-  @Override
-  public @Nullable Comparator<? super Integer> comparator() {
-    return null;
-  }
-
-  @Override
-  public TablePosition subMap(Integer fromBucket, Integer toBucket) {
-    return of(tableUuid, offsets.subMap(fromBucket, toBucket), epochs);
-  }
-
-  @Override
-  public TablePosition headMap(Integer toBucket) {
-    return of(tableUuid, offsets.headMap(toBucket), epochs);
-  }
-
-  @Override
-  public TablePosition tailMap(Integer fromBucket) {
-    return of(tableUuid, offsets.tailMap(fromBucket), epochs);
-  }
-
-  @Override
-  public Integer firstKey() {
-    return offsets.firstKey();
-  }
-
-  @Override
-  public Integer lastKey() {
-    return offsets.lastKey();
   }
 }

@@ -35,6 +35,9 @@ class TablePositionTest {
         "0:1,0:2",
         "0:1,table:1",
         "0:1,epoch:-1",
+        "0:1,terms:AAE",
+        "0:1,terms:A",
+        "0:1,generation:1,generation:2",
         "0:1,epoch:0,epoch:1",
         "0:1,epoch.0:0,epoch.0:1",
         TABLE + "," + TABLE
@@ -47,14 +50,30 @@ class TablePositionTest {
   void editsKeepTheTableAndTheEpochs() {
     assertThat(POSITION.withOffset(1, 9)).hasToString("0:12,1:9," + TABLE + ",epoch:0,epoch.1:3");
     assertThat(POSITION.selectBuckets(List.of(1, 2))).hasToString("1:7," + TABLE + ",epoch:3");
-    assertThat(POSITION.tailMap(1).merge(POSITION.headMap(1))).hasToString(POSITION.toString());
-    assertThat(new StreamStart.AtOffsets(POSITION).offsets()).hasToString(POSITION.toString());
-    assertThat(POSITION).isEqualTo(Map.of(0, 12L, 1, 7L));
+    assertThat(POSITION.selectBuckets(List.of(1)).merge(POSITION.selectBuckets(List.of(0))))
+        .isEqualTo(POSITION);
+    assertThat(new StreamStart.AtOffsets(POSITION).offsets()).isEqualTo(POSITION);
+    assertThat(POSITION.getOffsets()).isEqualTo(Map.of(0, 12L, 1, 7L));
+  }
+
+  @Test
+  void termBelongsToItsOffset() {
+    TablePosition position =
+        POSITION.withTerms(Map.of(0, Integer.MAX_VALUE, 1, 77)).withGeneration(5);
+    String text = position.toString();
+
+    assertThat(TablePosition.parse(text)).isEqualTo(position);
+    assertThat(position.withOffset(1, 7)).isEqualTo(position);
+    assertThat(position.withOffset(0, 13).getTerms()).isEqualTo(Map.of(1, 77));
+    assertThat(TablePosition.parse(text.replace("0:12,", "0:13,")))
+        .isEqualTo(position.withOffset(0, 13));
+    assertThat(position.merge(POSITION.selectBuckets(List.of(0))).getTerms())
+        .isEqualTo(Map.of(1, 77));
   }
 
   @Test
   void positionsOfDifferentTablesDoNotMerge() {
-    var other = TablePosition.ofLegacyOffsets(new UUID(1, 3), Map.of(2, 0L));
+    var other = TablePosition.of(new UUID(1, 3), Map.of(2, 0L), Map.of());
 
     assertThatIllegalArgumentException().isThrownBy(() -> POSITION.merge(other));
   }

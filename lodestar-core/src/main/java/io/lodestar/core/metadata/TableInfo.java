@@ -17,6 +17,7 @@ import java.util.UUID;
  * @param options per-table settings, such as retention
  * @param initialColumnCount the number of columns that every version of this definition has, and
  *     that buckets therefore do not store; 0 for a table from before release 0.3.0
+ * @param reusesName whether an earlier table had this name, so that bare offsets may be of that one
  */
 public record TableInfo(
     int id,
@@ -26,7 +27,8 @@ public record TableInfo(
     int bucketCount,
     int replicaCount,
     Map<String, String> options,
-    int initialColumnCount) {
+    int initialColumnCount,
+    boolean reusesName) {
   /** Marks a restored table. Its value is the UUID of the source table. */
   public static final String RESTORED_OPTION = "restored-from";
 
@@ -55,17 +57,39 @@ public record TableInfo(
       int bucketCount,
       int replicaCount,
       Map<String, String> options) {
-    this(id, uuid, name, schema, bucketCount, replicaCount, options, schema.getColumnCount());
+    this(
+        id, uuid, name, schema, bucketCount, replicaCount, options, schema.getColumnCount(), false);
+  }
+
+  public TableInfo withReusesName(boolean newValue) {
+    return new TableInfo(
+        id, uuid, name, schema, bucketCount, replicaCount, options, initialColumnCount, newValue);
   }
 
   public TableInfo withSchema(Schema newSchema) {
     return new TableInfo(
-        id, uuid, name, newSchema, bucketCount, replicaCount, options, initialColumnCount);
+        id,
+        uuid,
+        name,
+        newSchema,
+        bucketCount,
+        replicaCount,
+        options,
+        initialColumnCount,
+        reusesName);
   }
 
   public TableInfo withOptions(Map<String, String> newOptions) {
     return new TableInfo(
-        id, uuid, name, schema, bucketCount, replicaCount, newOptions, initialColumnCount);
+        id,
+        uuid,
+        name,
+        schema,
+        bucketCount,
+        replicaCount,
+        newOptions,
+        initialColumnCount,
+        reusesName);
   }
 
   public void checkBucket(int bucket) {

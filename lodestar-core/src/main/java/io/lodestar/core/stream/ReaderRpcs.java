@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReaderRpcs {
   private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
 
-  /** The parts of a position, by bucket. A bucket may lack an epoch and a timestamp. */
+  /** The parts of a position, by bucket. A bucket may lack an epoch and a term. */
   public record Offsets(
-      Map<Integer, Long> offsets, Map<Integer, Integer> epochs, Map<Integer, Long> timestamps) {
+      Map<Integer, Long> offsets, Map<Integer, Integer> epochs, Map<Integer, Integer> terms) {
     public static final Offsets NONE = new Offsets(Map.of(), Map.of(), Map.of());
   }
 

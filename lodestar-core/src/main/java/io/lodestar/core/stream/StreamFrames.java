@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * The control frames of a stream connection. {@code docs/formats/stream.md} describes the exchange.
  */
 public final class StreamFrames {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /** A server sends a heartbeat at the end of each such interval in which it sent no block. */
   public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -74,7 +74,10 @@ public final class StreamFrames {
     }
   }
 
-  /** What a server says about a bucket. All but {@link #SERVING} remove it from the connection. */
+  /**
+   * What a server says about a bucket. All but {@link #SERVING} and {@link #TERM} remove it from
+   * the connection.
+   */
   public enum EventType {
     /** Precedes the changes. The values are the epoch's number and its history end offset. */
     SERVING(0),
@@ -86,7 +89,9 @@ public final class StreamFrames {
     IN_HISTORY(3),
     /** The next offset is beyond the end of the bucket, which is the value. */
     BEYOND_END(4),
-    PERMISSION_DENIED(5);
+    PERMISSION_DENIED(5),
+    /** Follows {@link #SERVING}, and precedes a term's changes. The values are its start and id. */
+    TERM(6);
 
     private final int code;
 

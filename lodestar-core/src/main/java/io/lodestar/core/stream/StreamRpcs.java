@@ -4,6 +4,7 @@ import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
+import java.util.Map;
 
 /** The calls that find offsets, served by the endpoint of the shard that leads a bucket. */
 public final class StreamRpcs {
@@ -29,10 +30,22 @@ public final class StreamRpcs {
     UNKNOWN_BUCKET
   }
 
+  /**
+   * {@code termOffsets} has, by bucket, an offset whose term is needed instead of the found one's.
+   */
   public record OffsetRequest(
-      TableReference table, List<Integer> buckets, OffsetKind kind, long timestampMicros) {}
+      TableReference table,
+      List<Integer> buckets,
+      OffsetKind kind,
+      long timestampMicros,
+      Map<Integer, Long> termOffsets) {}
 
-  /** The answer for one bucket. {@code leaderId} is a hint unless the leader answered. */
+  /**
+   * The answer for one bucket. {@code leaderId} is a hint unless the leader answered.
+   *
+   * @param lastReplacingEpoch a position from before this epoch is valid only by its term
+   * @param term the id of the term that wrote the change before the offset, or a placeholder
+   */
   public record BucketOffsets(
       int bucket,
       Outcome outcome,
@@ -41,7 +54,9 @@ public final class StreamRpcs {
       long tieredOffset,
       long offset,
       int epoch,
-      long epochStartOffset) {}
+      long epochStartOffset,
+      int lastReplacingEpoch,
+      int term) {}
 
   public record OffsetResponse(List<BucketOffsets> buckets) {}
 

@@ -95,6 +95,7 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
       values.put(PARALLELISM, (long) progress.parallelism());
       progress
           .endOffsets()
+          .getOffsets()
           .forEach((bucket, offset) -> values.merge(OFFSET_PREFIX + bucket, offset, Math::max));
     }
     return values;
@@ -140,7 +141,7 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
       throws IOException, InterruptedException {
     StreamOptions range =
         StreamOptions.DEFAULT
-            .withStart(new StreamStart.AtOffsets(Map.of(bucket, startOffset)))
+            .withStart(new StreamStart.AtOffsets(end.withOffset(bucket, startOffset)))
             .withEnd(new StreamEnd.AtOffsets(end));
     Map<ByteBuffer, Condition> conditions = new HashMap<>();
     readChanges(

@@ -31,6 +31,9 @@ final class WrittenOffsets {
    */
   private final Map<Integer, Integer> epochs;
 
+  /** Has the terms of the buckets that have not been written since. */
+  private TablePosition lastVerified;
+
   private volatile @Nullable LodestarException loss;
 
   /**
@@ -42,11 +45,12 @@ final class WrittenOffsets {
     endOffsets = new long[opened.getInfo().bucketCount()];
     buckets = IntStream.range(0, endOffsets.length).boxed().toList();
     TablePosition start = findEndOffsets(opened);
-    start.forEach(this::advanceOffset);
+    start.getOffsets().forEach(this::advanceOffset);
+    lastVerified = start;
     epochs = new HashMap<>(start.getEpochs());
     for (WriterProgress progress : restored) {
       TablePosition verified = table.getClient().await(() -> verifyPosition(progress.endOffsets()));
-      verified.forEach(this::advanceOffset);
+      verified.getOffsets().forEach(this::advanceOffset);
       verified.getEpochs().forEach((bucket, epoch) -> epochs.merge(bucket, epoch, Math::min));
     }
     checkNoLoss();
@@ -65,7 +69,7 @@ final class WrittenOffsets {
   synchronized TablePosition getPosition() {
     Map<Integer, Long> offsets = new HashMap<>();
     buckets.forEach(bucket -> offsets.put(bucket, endOffsets[bucket]));
-    return TablePosition.of(table.getInfo().uuid(), offsets, epochs);
+    return lastVerified.withOffsets(offsets).withEpochs(epochs);
   }
 
   /** Asks the leaders for their epochs. {@link #checkNoLoss} then reports the result. */
@@ -108,12 +112,13 @@ final class WrittenOffsets {
   }
 
   private synchronized void adoptEpochs(TablePosition verified) {
+    lastVerified = verified;
     verified
         .getEpochs()
         .forEach(
             (bucket, epoch) -> {
               // A change that was acknowledged since may belong to the earlier epoch.
-              if (verified.getOrDefault(bucket, 0L) == endOffsets[bucket]) {
+              if (verified.getOffset(bucket) == endOffsets[bucket]) {
                 epochs.merge(bucket, epoch, Math::max);
               }
             });

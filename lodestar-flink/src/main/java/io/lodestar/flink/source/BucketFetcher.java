@@ -15,6 +15,7 @@ import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowReader;
@@ -64,8 +65,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   /** The splits that are past their snapshot, by bucket, as of the opening of the stream. */
   private final Map<Integer, BucketSplit> streamedSplits = new TreeMap<>();
 
-  /** The epochs in which the splits were assigned, by bucket. */
-  private final int[] assignedEpochs;
+  /** The splits as they were assigned, by bucket. */
+  private final BucketSplit[] assignedSplits;
 
   private final @Nullable Runnable roundListener;
   private @Nullable CatchUpDetector catchUp;
@@ -82,7 +83,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
     this.metadata = metadata;
     connection = binding.connect();
     codec = connection.codec();
-    assignedEpochs = new int[connection.table().getInfo().bucketCount()];
+    assignedSplits = new BucketSplit[connection.table().getInfo().bucketCount()];
     this.followsChanges = followsChanges;
   }
 
@@ -92,7 +93,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
     TableInfo table = connection.table().getInfo();
     for (BucketSplit split : change.splits()) {
       PlannedTable.checkSameTable(table.name(), split.tableUuid(), table.uuid());
-      assignedEpochs[split.bucket()] = split.epoch();
+      assignedSplits[split.bucket()] = split;
       waitingSplits.add(split);
     }
     closeStream();
@@ -150,6 +151,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
       List<Integer> columns =
           IntStream.range(0, codec.getFieldNames().size()).mapToObj(codec::getColumn).toList();
       Table table = connection.table();
+      TablePosition end = BucketSplit.getStreamStart(scannedSplits);
       scan =
           new ScanReader(
               table,
@@ -158,7 +160,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
                   columns,
                   List.of(),
                   ranges,
-                  BucketSplit.getStreamStart(scannedSplits).getEpochs()));
+                  end.getEpochs(),
+                  end.getTerms()));
     }
   }
 
@@ -180,7 +183,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
       batch.addElement(
           new Element(
               rows.getBucket(),
-              assignedEpochs[rows.getBucket()],
+              assignedSplits[rows.getBucket()].epoch(),
+              assignedSplits[rows.getBucket()].term(),
               rows.getVersion(),
               ChangeReader.NO_OFFSET,
               rows.getTimestampMicros() / 1000,
@@ -236,6 +240,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
           new Element(
               bucket,
               epoch,
+              stream.getTerm(bucket, offset + 1),
               offset,
               change.getPreviousOffset(),
               micros / 1000,
@@ -265,7 +270,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
           (bucket, split) ->
               split.withPosition(
                   requireNonNull(position.getEpochs().get(bucket)),
-                  requireNonNull(position.get(bucket))));
+                  position.getTerms().getOrDefault(bucket, TermLog.UNKNOWN),
+                  position.getOffset(bucket)));
       stream.close();
       stream = null;
     }

@@ -29,11 +29,13 @@ final class BucketSourceReader
   static final class SplitState {
     private final BucketSplit split;
     private int epoch;
+    private int term;
     private long position;
 
     private SplitState(BucketSplit split) {
       this.split = split;
       epoch = split.epoch();
+      term = split.term();
       position = split.position();
     }
   }
@@ -78,6 +80,7 @@ final class BucketSourceReader
         emitRetraction(row, isUnseen, element.timestampMillis(), output);
       }
       state.epoch = element.epoch();
+      state.term = element.term();
       state.position = element.offset() + 1;
     }
 
@@ -201,7 +204,7 @@ final class BucketSourceReader
 
   @Override
   protected BucketSplit toSplitType(String splitId, SplitState state) {
-    return state.split.withPosition(state.epoch, state.position);
+    return state.split.withPosition(state.epoch, state.term, state.position);
   }
 
   @Override

@@ -16,10 +16,17 @@ import org.apache.flink.api.connector.source.SourceSplit;
  * next change. So one number resumes either phase exactly.
  *
  * @param epoch the bucket's epoch in which both offsets were valid
+ * @param term that of the change before the stream's start, as in {@link TablePosition#getTerms}
  * @param startOffset the least version that the source has emitted, or 0 after a snapshot
  */
 public record BucketSplit(
-    UUID tableUuid, int bucket, int epoch, long position, long snapshotEndOffset, long startOffset)
+    UUID tableUuid,
+    int bucket,
+    int epoch,
+    int term,
+    long position,
+    long snapshotEndOffset,
+    long startOffset)
     implements SourceSplit, Serializable {
   @Override
   public String splitId() {
@@ -30,21 +37,22 @@ public record BucketSplit(
     return Integer.toString(bucket);
   }
 
-  BucketSplit withPosition(int newEpoch, long newPosition) {
+  BucketSplit withPosition(int newEpoch, int newTerm, long newPosition) {
     return new BucketSplit(
-        tableUuid, bucket, newEpoch, newPosition, snapshotEndOffset, startOffset);
+        tableUuid, bucket, newEpoch, newTerm, newPosition, snapshotEndOffset, startOffset);
   }
 
   /** Returns where the streams of {@code splits}, all of one table, continue. */
   static TablePosition getStreamStart(Collection<BucketSplit> splits) {
     return TablePosition.of(
-        splits.iterator().next().tableUuid(),
-        splits.stream()
-            .collect(
-                toMap(
-                    BucketSplit::bucket,
-                    split -> Math.max(split.position, split.snapshotEndOffset))),
-        splits.stream().collect(toMap(BucketSplit::bucket, BucketSplit::epoch)));
+            splits.iterator().next().tableUuid(),
+            splits.stream()
+                .collect(
+                    toMap(
+                        BucketSplit::bucket,
+                        split -> Math.max(split.position, split.snapshotEndOffset))),
+            splits.stream().collect(toMap(BucketSplit::bucket, BucketSplit::epoch)))
+        .withTerms(splits.stream().collect(toMap(BucketSplit::bucket, BucketSplit::term)));
   }
 
   boolean isInSnapshot() {

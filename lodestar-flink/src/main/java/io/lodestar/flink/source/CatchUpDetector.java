@@ -5,7 +5,6 @@ import io.lodestar.client.internal.ClientInternals;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.TablePosition;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +35,12 @@ final class CatchUpDetector {
     boolean isEndKnown = roundEnd != null && !roundEnd.isCompletedExceptionally();
     if (roundEnd != null
         && isEndKnown
-        && roundEnd.join().entrySet().stream()
-            .anyMatch(end -> position.getOrDefault(end.getKey(), 0L) < end.getValue())) {
+        && roundEnd.join().getOffsets().entrySet().stream()
+            .anyMatch(
+                end -> position.getOffsets().getOrDefault(end.getKey(), 0L) < end.getValue())) {
       return false;
     }
-    roundEnd = offsets.findEndOffsets(List.copyOf(position.keySet()));
+    roundEnd = offsets.findEndOffsets(position.getBuckets());
     return isEndKnown;
   }
 }

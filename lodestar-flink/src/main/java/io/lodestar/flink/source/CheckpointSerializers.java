@@ -2,6 +2,7 @@ package io.lodestar.flink.source;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.flink.StateSerializer;
 import java.util.List;
 import java.util.Map;
@@ -11,23 +12,19 @@ import org.apache.flink.core.io.SimpleVersionedSerializer;
 
 /** The formats of the source's state in checkpoints and savepoints. */
 final class CheckpointSerializers {
-  /**
-   * Skips 3, so that the splits in an enumerator's state can be read by the enumerator's version.
-   */
-  private static final int SPLIT_VERSION = 4;
-
-  private static final int ENUMERATOR_VERSION = 5;
+  /** Both states have it, so that the splits in an enumerator's state are read by its version. */
+  private static final int VERSION = 6;
 
   /** The first enumerator version of a connector with key pruning. */
   static final int KEY_DIGEST_VERSION = 3;
 
   static final SimpleVersionedSerializer<BucketSplit> SPLIT =
       new StateSerializer<>(
-          SPLIT_VERSION, CheckpointSerializers::writeSplit, CheckpointSerializers::readSplit);
+          VERSION, CheckpointSerializers::writeSplit, CheckpointSerializers::readSplit);
 
   static final SimpleVersionedSerializer<EnumeratorState> ENUMERATOR =
       new StateSerializer<>(
-          ENUMERATOR_VERSION,
+          VERSION,
           (state, output) -> {
             output.writeBoolean(state.planned());
             output.writeVarInt(state.unassignedSplits().size());
@@ -71,6 +68,7 @@ final class CheckpointSerializers {
     StateSerializer.writeUuid(split.tableUuid(), output);
     output.writeVarInt(split.bucket());
     output.writeVarInt(split.epoch());
+    output.writeInt(split.term());
     output.writeVarLong(split.position());
     output.writeVarLong(split.snapshotEndOffset());
     output.writeVarLong(split.startOffset());
@@ -82,6 +80,7 @@ final class CheckpointSerializers {
         StateSerializer.readUuid(input),
         input.readVarInt(),
         version == 1 ? 0 : input.readVarInt(),
+        version < 6 ? TermLog.UNKNOWN : input.readInt(),
         input.readVarLong(),
         input.readVarLong(),
         version < 4 ? 0 : input.readVarLong());

@@ -20,6 +20,7 @@ final class FetchedBatch implements RecordsWithSplitIds<FetchedBatch.Element> {
   record Element(
       int bucket,
       int epoch,
+      int term,
       long offset,
       long previousOffset,
       long timestampMillis,

@@ -13,6 +13,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.row.BucketPruner;
 import io.lodestar.core.row.InList;
 import io.lodestar.core.schema.Schema;
@@ -329,13 +330,14 @@ public final class LodestarSource
       UUID uuid = table.getInfo().uuid();
       TablePosition start = resolveOffsets(table);
       Map<Integer, Integer> epochs = start.getEpochs();
-      return start.entrySet().stream()
+      return start.getOffsets().entrySet().stream()
           .map(
               offset ->
                   new BucketSplit(
                       uuid,
                       offset.getKey(),
                       requireNonNull(epochs.get(offset.getKey())),
+                      start.getTerms().getOrDefault(offset.getKey(), TermLog.UNKNOWN),
                       mode == StartupMode.SNAPSHOT ? 0 : offset.getValue(),
                       mode == StartupMode.SNAPSHOT ? offset.getValue() : 0,
                       mode == StartupMode.SNAPSHOT ? 0 : offset.getValue()))
@@ -361,7 +363,7 @@ public final class LodestarSource
     List<Integer> buckets =
         BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), keys.toFilter(schema));
     if (buckets.isEmpty()) {
-      return TablePosition.copyOf(Map.of());
+      return TablePosition.ofBareOffsets(Map.of());
     }
     try (ChangeStream stream =
         table.openStream(

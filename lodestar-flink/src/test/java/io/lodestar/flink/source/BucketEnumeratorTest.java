@@ -18,7 +18,7 @@ class BucketEnumeratorTest {
         Reflection.newProxy(
             SplitEnumeratorContext.class,
             (proxy, method, arguments) -> method.getName().equals("currentParallelism") ? 1 : null);
-    List<BucketSplit> splits = List.of(new BucketSplit(UUID.randomUUID(), 0, 0, 0, 0, 0));
+    List<BucketSplit> splits = List.of(new BucketSplit(UUID.randomUUID(), 0, 0, 0, 0, 0, 0));
     var enumerator =
         new BucketEnumerator(
             context,

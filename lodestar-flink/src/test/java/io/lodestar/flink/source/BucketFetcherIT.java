@@ -94,7 +94,8 @@ class BucketFetcherIT {
           .add(row.getRowKind().shortString() + row.getLong(1));
       splits.compute(
           element.bucket(),
-          (bucket, split) -> split.withPosition(element.epoch(), element.offset() + 1));
+          (bucket, split) ->
+              split.withPosition(element.epoch(), element.term(), element.offset() + 1));
     }
   }
 

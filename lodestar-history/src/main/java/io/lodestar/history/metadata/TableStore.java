@@ -48,7 +48,7 @@ public class TableStore {
   record CachedObject(Object value, int memoryBytes) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TableStore.class);
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   public static final String TABLE_DIRECTORY = "tables";
   private static final String FENCE_NAME = "fence";
 

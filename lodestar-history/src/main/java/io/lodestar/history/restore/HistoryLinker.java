@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.maintenance.RestorePoint;
@@ -221,7 +222,7 @@ public final class HistoryLinker {
     }
     // The copy has the same timestamps, but starts a log of its own.
     SortedMap<Integer, LogSummary> logs = new TreeMap<>(source.getHead().tiered().logs());
-    logs.replaceAll((_, log) -> new LogSummary(0, log.unreliableTimes()));
+    logs.replaceAll((_, log) -> new LogSummary(0, log.unreliableTimes(), TermLog.EMPTY));
     return new Frontier(offsets, timestamps, logs);
   }
 }

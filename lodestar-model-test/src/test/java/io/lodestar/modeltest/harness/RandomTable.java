@@ -1,12 +1,17 @@
 package io.lodestar.modeltest.harness;
 
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.modeltest.format.TextFormat;
 import io.lodestar.modeltest.generator.NameGenerator;
@@ -44,6 +49,23 @@ public record RandomTable(
         new TableModel(schema),
         new OperationGenerator(random, schema, shape),
         openHandles(cluster, name));
+  }
+
+  /**
+   * Returns {@code offsets} as a start: bare, unless this is a restored table, which refuses those.
+   */
+  public TablePosition toStart(Map<Integer, Long> offsets) {
+    TableInfo info = getHandle(ClientRole.ADMIN).getInfo();
+    TablePosition bare = TablePosition.ofBareOffsets(offsets);
+    if (!info.options().containsKey(TableInfo.RESTORED_OPTION)) {
+      return bare;
+    }
+    if (offsets.values().stream().anyMatch(offset -> offset > 0)) {
+      var options = StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(bare));
+      assertThatThrownBy(() -> getHandle(ClientRole.STREAM).openStream(options))
+          .hasMessageContaining("bare offsets may be those of an earlier table");
+    }
+    return bare.bindToTable(info);
   }
 
   /** Creates a table through the Java client or the command line. */

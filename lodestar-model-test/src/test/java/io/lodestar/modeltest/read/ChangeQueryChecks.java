@@ -77,7 +77,7 @@ public final class ChangeQueryChecks {
 
   private static void compareChanges(
       RandomTable table, Random random, Function<Map<String, String>, List<JsonNode>> runQuery) {
-    Start start = drawStart(table.model(), random);
+    Start start = drawStart(table, random);
     List<ModelColumn> columns = QueryGenerator.drawProjection(random, table.getColumns());
     Map<String, String> parameters = new TreeMap<>(Map.of("from", start.from()));
     if (!columns.equals(table.getColumns())) {
@@ -91,7 +91,8 @@ public final class ChangeQueryChecks {
             .toList());
   }
 
-  private static Start drawStart(TableModel model, Random random) {
+  private static Start drawStart(RandomTable table, Random random) {
+    TableModel model = table.model();
     Instant time = QueryGenerator.drawTime(random, model);
     Map<Integer, Long> offsets = QueryGenerator.drawPosition(random, model);
     Map<Integer, Long> endOffsets = model.getEndOffsets();
@@ -106,6 +107,6 @@ public final class ChangeQueryChecks {
                     TextFormat.formatTime(random, time),
                     model.listChanges(model.findOffsetsAt(time), endOffsets)),
                 new Start(
-                    TextFormat.formatOffsets(offsets), model.listChanges(offsets, endOffsets))));
+                    table.toStart(offsets).toString(), model.listChanges(offsets, endOffsets))));
   }
 }

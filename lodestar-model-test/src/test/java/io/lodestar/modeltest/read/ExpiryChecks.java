@@ -7,6 +7,7 @@ import io.lodestar.modeltest.harness.CommandRunner;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.ModelChange;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 
 /** Reads of history that retention has removed, which must fail instead of skipping it. */
@@ -29,7 +30,9 @@ public final class ExpiryChecks {
             random,
             List.of(
                 List.of(
-                    "changes", table.name(), "--from=" + change.bucket() + ":" + change.offset()),
+                    "changes",
+                    table.name(),
+                    "--from=" + table.toStart(Map.of(change.bucket(), change.offset()))),
                 List.of("changes", table.name(), "--from=" + change.timestamp()),
                 List.of(
                     "scan",

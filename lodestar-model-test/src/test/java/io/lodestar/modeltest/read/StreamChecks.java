@@ -3,9 +3,11 @@ package io.lodestar.modeltest.read;
 import static io.lodestar.modeltest.generator.RandomChoices.drawChance;
 import static io.lodestar.modeltest.generator.RandomChoices.pickOne;
 import static io.lodestar.modeltest.harness.ResultAssertions.assertSameChanges;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
@@ -45,7 +47,7 @@ public final class StreamChecks {
             ? List.of()
             : QueryGenerator.drawProjection(random, table.getColumns());
     Start start =
-        drawChance(random, 0.15) ? commitRandomReader(table, random) : drawStart(model, random);
+        drawChance(random, 0.15) ? commitRandomReader(table, random) : drawStart(table, random);
     Map<Integer, Long> startOffsets =
         QueryGenerator.drawBucketSubset(random, start.expectedOffsets());
     boolean endsAtCurrent = random.nextBoolean();
@@ -81,7 +83,8 @@ public final class StreamChecks {
     assertSameChanges(mode + " of " + options, expected, actual);
   }
 
-  private static Start drawStart(TableModel model, Random random) {
+  private static Start drawStart(RandomTable table, Random random) {
+    TableModel model = table.model();
     Instant time = QueryGenerator.drawTime(random, model);
     Map<Integer, Long> offsets =
         QueryGenerator.drawOffsets(random, model.getEarliestOffsets(), model.getEndOffsets());
@@ -92,16 +95,31 @@ public final class StreamChecks {
             List.of(
                 new Start(StreamStart.EARLIEST, model.getEarliestOffsets()),
                 new Start(new StreamStart.AtTime(time), model.findOffsetsAt(time)),
-                new Start(new StreamStart.AtOffsets(offsets), offsets)));
+                new Start(new StreamStart.AtOffsets(table.toStart(offsets)), offsets)));
   }
 
-  /** Commits offsets for some buckets. The others start at a random fallback. */
+  /**
+   * Commits offsets for some buckets, or rewinds to them. The others start at a random fallback.
+   */
   private static Start commitRandomReader(RandomTable table, Random random) {
     TableModel model = table.model();
     String readerName = "reader" + random.nextInt(Integer.MAX_VALUE);
     Map<Integer, Long> committed = QueryGenerator.drawPosition(random, model);
-    table.getHandle(ClientRole.ADMIN).getReaders().commitOffsets(readerName, committed);
-    Start fallback = drawStart(model, random);
+    table
+        .getHandle(ClientRole.ADMIN)
+        .getReaders()
+        .commitOffsets(readerName, table.toStart(committed));
+    if (random.nextBoolean()) {
+      NamedReaders readers = table.getHandle(ClientRole.ADMIN).getReaders();
+      TablePosition stale = readers.findOffsets(readerName);
+      readers.commitOffsets(
+          readerName,
+          table.toStart(Maps.filterKeys(model.getEndOffsets(), committed::containsKey)));
+      readers.resetOffsets(readerName, stale);
+      assertThatThrownBy(() -> readers.commitOffsets(readerName, stale))
+          .hasMessageContaining("the request is from generation 0");
+    }
+    Start fallback = drawStart(table, random);
     Map<Integer, Long> offsets = new TreeMap<>(fallback.expectedOffsets());
     offsets.putAll(committed);
     return new Start(new StreamStart.Committed(readerName, fallback.option()), offsets);

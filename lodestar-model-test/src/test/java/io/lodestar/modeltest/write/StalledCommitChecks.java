@@ -96,7 +96,7 @@ public final class StalledCommitChecks {
         table
             .getHandle(ClientRole.STREAM)
             .openStream(StreamOptions.DEFAULT.withStart(new StreamStart.AtTime(time)))) {
-      return Map.copyOf(stream.getPositions());
+      return stream.getPositions().getOffsets();
     }
   }
 

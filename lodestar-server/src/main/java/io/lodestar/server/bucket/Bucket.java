@@ -422,7 +422,7 @@ public final class Bucket implements StateMachine {
     }
     keyStore.storeChanges();
     if (batch.changeCount() > 0) {
-      historyGuard.onChangesApplied(index, batch.baseOffset());
+      historyGuard.onChangesApplied(index);
       lagMeter.recordChanges(batch.baseOffset(), appliedNanos);
       context.listener().onChanges(changelog, batch);
     }

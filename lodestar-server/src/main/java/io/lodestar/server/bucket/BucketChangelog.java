@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.raft.ReadListener;
@@ -35,6 +36,11 @@ final class BucketChangelog implements Changelog {
   @Override
   public Epoch getEpoch() {
     return bucket.getEpoch();
+  }
+
+  @Override
+  public TermLog getTerms() {
+    return bucket.getState().getTerms();
   }
 
   @Override

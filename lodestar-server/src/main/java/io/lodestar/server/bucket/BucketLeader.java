@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
@@ -88,7 +89,9 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     var overlay = new Overlay();
     entry = new EntryBuilder(state.getPosition(), workspace.changes, workspace.records);
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
-    proposer = new Proposer(replica, timestamper, entry, overlay, this);
+    proposer =
+        new Proposer(
+            replica, TermLog.drawId(context.loop().getRandom()), timestamper, entry, overlay, this);
     sessions = new SessionOverlay(state.getSessions(), context.sessionLimits());
     keys = new KeyOverlay(keyStore, context.loop(), context.clock(), entry);
     writerFence = new WriterFence(state.getWriters(), entry);

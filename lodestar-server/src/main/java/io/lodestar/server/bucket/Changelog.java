@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.bucket.epoch.Epoch;
@@ -31,6 +32,9 @@ public interface Changelog {
 
   /** Returns the current epoch. Tiering and stream readers carry it, to notice a new one. */
   Epoch getEpoch();
+
+  /** Returns the terms of the last changes. The result changes only when a term or epoch starts. */
+  TermLog getTerms();
 
   default long getGroupId() {
     return getTable().getGroupId(getBucket());

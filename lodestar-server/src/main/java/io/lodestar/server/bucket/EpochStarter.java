@@ -1,15 +1,13 @@
 package io.lodestar.server.bucket;
 
-import static io.lodestar.server.bucket.DivergenceSearch.NO_DIVERGENCE;
-
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.EpochHistory;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.log.EpochStart;
 import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.replication.Replica;
-import java.util.OptionalLong;
 
 /** Proposes the entry that starts an {@code Epoch}, before an elected leader may serve. */
 final class EpochStarter {
@@ -18,7 +16,7 @@ final class EpochStarter {
   private final Changelog changelog;
   private final LogPosition position;
   private final int number;
-  private long divergenceOffset = NO_DIVERGENCE;
+  private boolean hasMissedEpoch;
   private boolean cancelled;
 
   EpochStarter(
@@ -42,13 +40,12 @@ final class EpochStarter {
   void start() {
     if (replica.getCommittedConfiguration().epoch() == 0) {
       // A restored table has no earlier log.
-      fenceHistory(NO_DIVERGENCE);
+      fenceHistory();
     } else {
       // A fence for the log's own epoch changes nothing, and tells what this log has missed.
       context
           .historyFence()
-          .fenceHistory(
-              changelog, changelog.getEpoch().number(), 0, NO_DIVERGENCE, this::checkNumber);
+          .fenceHistory(changelog, changelog.getEpoch().number(), 0, this::checkNumber);
     }
   }
 
@@ -64,21 +61,18 @@ final class EpochStarter {
     if (end.lastEpoch() >= number) {
       replica.requestEpoch(end.lastEpoch() + 1);
     } else {
-      new DivergenceSearch(
-              changelog, context.historyFence(), end, () -> cancelled, this::fenceHistory)
-          .start();
+      hasMissedEpoch = end.lastEpoch() > changelog.getEpoch().number();
+      fenceHistory();
     }
   }
 
-  private void fenceHistory(long foundDivergenceOffset) {
-    divergenceOffset = foundDivergenceOffset;
+  private void fenceHistory() {
     context
         .historyFence()
         .fenceHistory(
             changelog,
             number,
             hasCompleteLog() ? position.endOffset() : 0,
-            divergenceOffset,
             this::compareWithHistory);
   }
 
@@ -123,6 +117,7 @@ final class EpochStarter {
 
   private void proposeEpoch(HistoryFence.HistoryEnd end, boolean keepsLog) {
     if (!cancelled) {
+      TermLog terms = changelog.getTerms();
       EntryBuilder entry = new EntryBuilder(position);
       entry.addEpoch(
           new EpochStart(
@@ -131,9 +126,13 @@ final class EpochStarter {
               keepsLog,
               mayLackEntries(keepsLog),
               end.log().unreliableTimes(),
-              divergenceOffset < end.offset()
-                  ? OptionalLong.of(divergenceOffset)
-                  : OptionalLong.empty()));
+              !keepsLog || hasMissedEpoch,
+              keepsLog
+                  ? terms
+                  : terms.replaceByHistory(
+                      end.log().terms(),
+                      end.offset(),
+                      Math.min(changelog.getTieredOffset(), end.offset()))));
       replica.propose(
           entry.seal(Math.max(context.clock().readTime().micros(), end.timestampMicros())));
     }

@@ -1,7 +1,6 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.history.metadata.LogSummary;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Tells a bucket that starts a new {@code Epoch} where its history ends. */
@@ -11,10 +10,8 @@ public interface HistoryFence {
    * none).
    *
    * @param lastEpoch the highest epoch that any replica has fenced history for
-   * @param commonEndOffset the lowest start of the recorded epochs after the requested one
    */
-  record HistoryEnd(
-      long offset, long timestampMicros, LogSummary log, int lastEpoch, long commonEndOffset) {}
+  record HistoryEnd(long offset, long timestampMicros, LogSummary log, int lastEpoch) {}
 
   /**
    * Stops the acceptance of ranges from earlier epochs, waits until the accepted ones are
@@ -23,15 +20,7 @@ public interface HistoryFence {
    *
    * @param completeEndOffset the end of the log if it has every change of the previous epoch; else
    *     0
-   * @param divergenceOffset the result of a {@link DivergenceSearch}
    */
   void fenceHistory(
-      Changelog changelog,
-      int epoch,
-      long completeEndOffset,
-      long divergenceOffset,
-      Consumer<HistoryEnd> callback);
-
-  /** Gives the timestamp of history's change at {@code offset}, or none if it cannot be read. */
-  void readTimestamp(Changelog changelog, long offset, Consumer<OptionalLong> callback);
+      Changelog changelog, int epoch, long completeEndOffset, Consumer<HistoryEnd> callback);
 }

@@ -50,14 +50,6 @@ public final class HistoryGuard {
   /** The last entry whose changes an operator has allowed to be discarded, or -1. */
   private long discardableIndex = -1;
 
-  /** In {@link #unservedEpoch}, the first change applied after a member was declared lost. */
-  private long unservedOffset;
-
-  private int unservedEpoch = -1;
-
-  /** The entries up to this one count as served by an earlier process, committed or not. */
-  private long assumedServedIndex;
-
   HistoryGuard(Bucket bucket, BucketContext context) {
     this.bucket = bucket;
     loop = context.loop();
@@ -83,10 +75,6 @@ public final class HistoryGuard {
   /** Makes the writes to a log from an earlier process wait for the first comparison. */
   public void start() {
     isReopened = replica.getLastIndex() > 0;
-    // The stored commit index is outdated. Only the last term can be a deposed leader's tail, and
-    // an unproven disk may have returned after its backup has replaced that term's served changes.
-    assumedServedIndex =
-        replica.isRecovering() ? replica.getLastIndex() : replica.findPreviousTermEndIndex();
     reportDeadlineNanos = loop.getNanoTime() + REPORT_TIMEOUT_NANOS;
   }
 
@@ -153,34 +141,17 @@ public final class HistoryGuard {
     compareLog();
   }
 
-  void onChangesApplied(long index, long baseOffset) {
+  void onChangesApplied(long index) {
     if (index > discardableIndex) {
       discardableIndex = -1;
     }
-    if (!bucket.isLeader()
-        && index > assumedServedIndex
-        && unservedEpoch != bucket.getEpoch().number()
-        && replica.hasLostMember()) {
-      unservedEpoch = bucket.getEpoch().number();
-      unservedOffset = baseOffset;
-    }
-  }
-
-  /** Excludes a tail that only the survivors of a declared loss have committed. */
-  long getServedEndOffset(long historyTimestampMicros) {
-    // After a restart, served changes look like a deposed leader's tail. Such a tail normally
-    // precedes its successor's changes, so a log that ends after history counts as served.
-    boolean mayBeServed = bucket.getChangelog().getLastTimestampMicros() > historyTimestampMicros;
-    return unservedEpoch == bucket.getEpoch().number() && !mayBeServed
-        ? unservedOffset
-        : bucket.getEndOffset();
   }
 
   /** Called when an epoch or a snapshot may have replaced the changes that were compared. */
   void resetComparison() {
     comparison = Comparison.UNKNOWN;
     equalOffset = 0;
-    unservedEpoch = -1;
+
     isConflictLogged = false;
   }
 

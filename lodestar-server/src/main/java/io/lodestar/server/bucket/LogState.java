@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.schema.Column;
 import io.lodestar.server.bucket.epoch.Epoch;
@@ -85,6 +86,10 @@ final class LogState {
 
   Epoch getEpoch() {
     return epochs.getEpoch();
+  }
+
+  TermLog getTerms() {
+    return epochs.getTerms();
   }
 
   /** Returns whether the log holds the TABLE_DROPPED record. No epoch removes it. */

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.core.history.TermLog;
 import io.lodestar.server.bucket.evaluation.Overlay;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.log.LogPosition;
@@ -40,13 +41,18 @@ final class Proposer {
   private List<Waiter> unsealedWaiters = List.of();
   private boolean sealRequested;
 
+  /** The id of this leader's term, until an entry has it. */
+  private int unloggedTermId;
+
   Proposer(
       Replica replica,
+      int termId,
       Timestamper timestamper,
       EntryBuilder entry,
       Overlay overlay,
       RequestBatchListener listener) {
     this.replica = replica;
+    unloggedTermId = termId;
     this.timestamper = timestamper;
     this.entry = entry;
     this.overlay = overlay;
@@ -85,6 +91,10 @@ final class Proposer {
     sealRequested = false;
     if (entry.getLength() == 0 && batches.isEmpty() && unsealedWaiters.isEmpty()) {
       return;
+    }
+    if (unloggedTermId != TermLog.UNKNOWN && entry.hasChanges()) {
+      entry.addTerm(unloggedTermId);
+      unloggedTermId = TermLog.UNKNOWN;
     }
     byte[] payload = timestamper.sealEntry();
     overlay.relocate(payload);

@@ -26,7 +26,8 @@ record AsOfPosition(long timestampMicros, long[] endOffsets) {
       if (!opened.getInfo().uuid().equals(table.uuid())) {
         throw CatalogException.newUnavailable("table " + table.uuid() + " was dropped");
       }
-      Map<Integer, Long> offsets = opened.newScan().asOfTime(instant).plan().getEndOffsets();
+      Map<Integer, Long> offsets =
+          opened.newScan().asOfTime(instant).plan().getEndOffsets().getOffsets();
       return new AsOfPosition(Timestamps.toMicros(instant), Longs.toArray(offsets.values()));
     } catch (IllegalArgumentException e) {
       throw CatalogException.newBadRequest(e.getMessage());

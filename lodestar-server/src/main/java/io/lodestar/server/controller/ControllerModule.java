@@ -56,6 +56,13 @@ public interface ControllerModule {
     return List.of();
   }
 
+  /**
+   * Returns whether the module knows of a dropped table named {@code name}. Asked on the leader.
+   */
+  default boolean wasTableDropped(String name) {
+    return false;
+  }
+
   /** Throws {@code RpcException} on the leader if no further dropped table can stay restorable. */
   default void checkRetentionCapacity() {}
 

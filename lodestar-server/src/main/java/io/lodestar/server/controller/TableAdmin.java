@@ -212,13 +212,15 @@ final class TableAdmin {
     ClusterMetadata metadata = editor.getBase();
     var table =
         new TableInfo(
-            metadata.lastTableId() + 1,
-            request.requestId(),
-            request.table(),
-            request.schema(),
-            request.bucketCount(),
-            request.replicaCount(),
-            options);
+                metadata.lastTableId() + 1,
+                request.requestId(),
+                request.table(),
+                request.schema(),
+                request.bucketCount(),
+                request.replicaCount(),
+                options)
+            .withReusesName(
+                modules.stream().anyMatch(module -> module.wasTableDropped(request.table())));
     checkName(metadata, table);
     checkLimits(metadata, table);
     List<NodeInfo> nodes =

@@ -56,9 +56,7 @@ final class EpochRecorder {
                 bucket,
                 new EpochHistory.Start(
                     request.epoch(),
-                    Math.min(
-                        request.divergenceOffset(),
-                        Math.max(request.completeEndOffset(), head.tiered().offsets()[bucket])))));
+                    Math.max(request.completeEndOffset(), head.tiered().offsets()[bucket]))));
     return starts.isEmpty() ? null : new HistoryUpdate.StartEpochs(starts);
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The history part of the controller's replicated state. Deterministic, and free of I/O. */
 final class HistoryState {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   private record Snapshot(
       int formatVersion,

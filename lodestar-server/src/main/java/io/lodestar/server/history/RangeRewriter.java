@@ -57,7 +57,11 @@ public final class RangeRewriter {
     Schema schema = changelog.getTable().schema();
     var logs =
         ImmutableSortedMap.of(
-            changelog.getBucket(), new LogSummary(0, changelog.getUnreliableTimes()));
+            changelog.getBucket(),
+            new LogSummary(
+                0,
+                changelog.getUnreliableTimes(),
+                changelog.getTerms().selectPublished(request.range().endOffset())));
     TableStore store = history.reader().getStore().getTable(request.tableUuid());
     String name =
         new ObjectNames(request.stamp(), history.loop().getRandom().nextLong()).newChangelogName();

@@ -230,8 +230,7 @@ final class TablePublisher {
                   tiered.offsets()[bucket],
                   tiered.timestamps()[bucket],
                   tiered.getLog(bucket),
-                  Math.max(state.getEpoch(bucket), recorded.getLastEpoch(bucket)),
-                  recorded.getCommonEndOffset(bucket, request.epoch()));
+                  Math.max(state.getEpoch(bucket), recorded.getLastEpoch(bucket)));
             });
   }
 

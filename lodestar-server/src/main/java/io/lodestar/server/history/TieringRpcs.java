@@ -36,16 +36,10 @@ public final class TieringRpcs {
   /**
    * Asks to refuse ranges of a bucket from epochs below {@code epoch}.
    *
-   * @param divergenceOffset where the epoch starts for readers at the latest
    * @param dropped whether the caller knows that the table was dropped
    */
   public record FenceBucket(
-      int tableId,
-      int bucket,
-      int epoch,
-      long completeEndOffset,
-      long divergenceOffset,
-      boolean dropped) {}
+      int tableId, int bucket, int epoch, long completeEndOffset, boolean dropped) {}
 
   /** Asks how far {@code buckets} are tiered. */
   public record GetTieredOffsets(int tableId, UUID tableUuid, int[] buckets) {}

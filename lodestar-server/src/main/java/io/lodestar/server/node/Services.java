@@ -12,6 +12,7 @@ import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;
 import io.lodestar.server.rebuild.TransferService;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.server.stream.DroppedNames;
 import io.lodestar.server.stream.ReaderRegistry;
 import io.lodestar.server.stream.StreamService;
 import io.lodestar.server.tiering.ShardTiering;
@@ -51,6 +52,7 @@ final class Services {
     history = new HistoryService(node, resources.blobs());
     controller.addModule(history.getControllerModule());
     controller.addModule(new ReaderRegistry());
+    controller.addModule(new DroppedNames());
     tiering = new TieringService(node, history);
     tiering.start();
     transfers =

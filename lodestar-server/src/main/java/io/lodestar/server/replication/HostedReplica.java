@@ -280,11 +280,6 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public long findPreviousTermEndIndex() {
-    return raft.findPreviousTermEndIndex();
-  }
-
-  @Override
   public long getLastIndex() {
     return log.getLastIndex();
   }

@@ -76,9 +76,6 @@ public interface Replica {
   /** See {@link RaftReplica#getIntactCommitIndex}. */
   long getIntactCommitIndex();
 
-  /** See {@link RaftReplica#findPreviousTermEndIndex}. */
-  long findPreviousTermEndIndex();
-
   long getLastIndex();
 
   /** Returns the index of {@link #getLogStart}; the log holds the entries after it. */

@@ -3,6 +3,7 @@ package io.lodestar.server.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
@@ -32,6 +33,10 @@ final class BucketFeed {
   private final List<BucketReader> readers = new ArrayList<>();
   private @Nullable TableInfo table;
   private @Nullable Epoch epoch;
+  private TermLog terms = TermLog.EMPTY;
+
+  /** Whether a reader is beyond the changes whose terms this replica knows. */
+  private boolean hasReaderAhead;
 
   /** Every change below this was published, so a reader that is below it has to catch up. */
   private long endOffset;
@@ -81,17 +86,28 @@ final class BucketFeed {
     return readers;
   }
 
-  void open(TableInfo newTable, Epoch newEpoch, long initialEndOffset, RecentChanges.Tail newTail) {
+  void open(
+      TableInfo newTable,
+      Epoch newEpoch,
+      TermLog newTerms,
+      long initialEndOffset,
+      RecentChanges.Tail newTail) {
     table = newTable;
     epoch = newEpoch;
+    terms = newTerms;
     endOffset = initialEndOffset;
     encodingEndOffset = initialEndOffset;
     tail = newTail;
     List.copyOf(readers).forEach(this::admitReader);
   }
 
-  void startPublication(Schema schema, long newEndOffset) {
+  void startPublication(Schema schema, TermLog newTerms, long newEndOffset) {
     encodingEndOffset = newEndOffset;
+    if (hasReaderAhead || !newTerms.equals(terms)) {
+      terms = newTerms;
+      hasReaderAhead = false;
+      readers.forEach(this::sendTerms);
+    }
     if (schema.getColumnCount() > getSchema().getColumnCount()) {
       table = requireNonNull(table).withSchema(schema);
     }
@@ -147,10 +163,26 @@ final class BucketFeed {
               EventType.SERVING,
               requireNonNull(epoch).number(),
               epoch.commonEndOffset()));
+      sendTerms(reader);
       if (reader.getNextOffset() > endOffset) {
         checkStartOffset(reader);
       }
       subscriber.updateLag(reader);
+    }
+  }
+
+  /** The client compares the first term with its position's, before it gets a change. */
+  private void sendTerms(BucketReader reader) {
+    if (reader.getNextOffset() > encodingEndOffset) {
+      hasReaderAhead = true;
+      return;
+    }
+    for (TermLog.Term term : terms.listFrom(reader.getNextOffset())) {
+      reader
+          .getSubscriber()
+          .sendEvent(
+              new StreamFrames.BucketEvent(
+                  reader.getBucket(), EventType.TERM, term.startOffset(), term.id()));
     }
   }
 

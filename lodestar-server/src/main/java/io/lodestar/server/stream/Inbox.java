@@ -1,6 +1,7 @@
 package io.lodestar.server.stream;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Inbox {
     final BucketFeed feed;
     final List<ChangeBatch> batches = new ArrayList<>();
     Schema schema;
+    TermLog terms = TermLog.EMPTY;
     long endOffset;
 
     Update(BucketFeed feed, Schema schema) {
@@ -39,7 +41,7 @@ final class Inbox {
     this.urgencyListener = urgencyListener;
   }
 
-  synchronized void addBatch(BucketFeed feed, Schema schema, ChangeBatch batch) {
+  synchronized void addBatch(BucketFeed feed, Schema schema, TermLog terms, ChangeBatch batch) {
     if (updates.isEmpty()) {
       nonEmptyListener.run();
     }
@@ -50,6 +52,7 @@ final class Inbox {
       updates.add(update);
     }
     update.schema = schema;
+    update.terms = terms;
     update.endOffset = batch.getEndOffset();
     if (byteCount < MAX_BYTES) {
       update.batches.add(batch);

@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcContext;
@@ -47,7 +48,17 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
       Changelog changelog = changelogs.apply(GroupIds.of(request.table().id(), bucket));
       if (changelog == null || !changelog.getTable().uuid().equals(request.table().uuid())) {
         answer.complete(
-            new BucketOffsets(bucket, Outcome.UNKNOWN_BUCKET, NodeInfo.NO_NODE, 0, 0, 0, 0, 0));
+            new BucketOffsets(
+                bucket,
+                Outcome.UNKNOWN_BUCKET,
+                NodeInfo.NO_NODE,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                TermLog.UNKNOWN));
       } else {
         // A writer verifies its epochs by the end offsets, which its results reveal anyway.
         String name = changelog.getTable().name();
@@ -63,7 +74,13 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
 
   private static void findOffset(
       Changelog changelog, OffsetRequest request, CompletableFuture<BucketOffsets> answer) {
-    LongConsumer reply = offset -> answer.complete(describeOffset(changelog, offset));
+    Long termOffset = request.termOffsets().get(changelog.getBucket());
+    LongConsumer reply =
+        offset ->
+            answer.complete(
+                termOffset != null && offset >= 0
+                    ? describe(changelog, Outcome.FOUND, offset, termOffset)
+                    : describeOffset(changelog, offset));
     if (changelog.hasHistoryConflict()) {
       reply.accept(Changelog.NOT_LEADER);
       return;
@@ -151,6 +168,17 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
   }
 
   private static BucketOffsets describe(Changelog changelog, Outcome outcome, long offset) {
+    return describe(changelog, outcome, offset, offset);
+  }
+
+  private static int findTerm(Changelog changelog, long offset) {
+    int term =
+        offset > changelog.getEndOffset() ? TermLog.UNKNOWN : changelog.getTerms().findId(offset);
+    return TermLog.isKnown(term) || offset > changelog.getTieredOffset() ? term : TermLog.PUBLISHED;
+  }
+
+  private static BucketOffsets describe(
+      Changelog changelog, Outcome outcome, long offset, long termOffset) {
     return new BucketOffsets(
         changelog.getBucket(),
         outcome,
@@ -159,6 +187,8 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         changelog.getTieredOffset(),
         offset,
         changelog.getEpoch().number(),
-        changelog.getEpoch().commonEndOffset());
+        changelog.getEpoch().commonEndOffset(),
+        changelog.getEpoch().lastReplacingNumber(),
+        findTerm(changelog, termOffset));
   }
 }

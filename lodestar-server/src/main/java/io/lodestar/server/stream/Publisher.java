@@ -120,7 +120,7 @@ final class Publisher {
     Map<Channel, Map<BucketFeed, List<ChangeBatch>>> batchesByChannel = new LinkedHashMap<>();
     for (Inbox.Update update : updates) {
       if (update.feed.isOpen()) {
-        update.feed.startPublication(update.schema, update.endOffset);
+        update.feed.startPublication(update.schema, update.terms, update.endOffset);
         assignUpdate(update, batchesByChannel);
       }
     }

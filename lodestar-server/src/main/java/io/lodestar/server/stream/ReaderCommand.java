@@ -3,10 +3,10 @@ package io.lodestar.server.stream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.lodestar.server.stream.StoredReader.NO_EPOCH;
-import static io.lodestar.server.stream.StoredReader.NO_TIMESTAMP;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.stream.ReaderRpcs.Offsets;
 import java.util.TreeMap;
@@ -109,8 +109,7 @@ record ReaderCommand(int formatVersion, int tableId, String name, long generatio
               output.writeVarInt(bucket);
               output.writeVarLong(offset);
               output.writeVarInt(offsets.epochs().getOrDefault(bucket, NO_EPOCH) - NO_EPOCH);
-              output.writeVarLong(
-                  offsets.timestamps().getOrDefault(bucket, NO_TIMESTAMP) - NO_TIMESTAMP);
+              output.writeInt(offsets.terms().getOrDefault(bucket, TermLog.UNKNOWN));
             });
   }
 
@@ -127,7 +126,7 @@ record ReaderCommand(int formatVersion, int tableId, String name, long generatio
           input.readVarInt(),
           input.readVarLong(),
           StoredReader.readEpoch(input, formatVersion),
-          StoredReader.readTimestamp(input, formatVersion));
+          StoredReader.readTerm(input, formatVersion));
     }
     return commit;
   }

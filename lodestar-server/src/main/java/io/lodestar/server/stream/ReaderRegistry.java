@@ -125,13 +125,8 @@ public final class ReaderRegistry implements ControllerModule {
                   "epoch %s of bucket %s is out of range",
                   epoch,
                   bucket);
-              long timestamp = offsets.timestamps().getOrDefault(bucket, 0L);
-              checkArgument(
-                  timestamp > StoredReader.NO_TIMESTAMP
-                      && timestamp < Long.MAX_VALUE + StoredReader.NO_TIMESTAMP,
-                  "timestamp %s of bucket %s is out of range",
-                  timestamp,
-                  bucket);
+              int term = offsets.terms().getOrDefault(bucket, 0);
+              checkArgument(term >= 0, "term %s of bucket %s is negative", term, bucket);
             });
     return new ReaderCommand.Commit(
         Committer.of(call.caller(), table.name()).actFor(onBehalfOf),

@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -87,7 +88,7 @@ final class ShardForwarder implements ChangelogListener {
       endpoint
           .getPublisher()
           .getInbox()
-          .addBatch(watch.feed(), changelog.getTable().schema(), batch);
+          .addBatch(watch.feed(), changelog.getTable().schema(), changelog.getTerms(), batch);
     } else {
       // The readers attach again, and so learn the new epoch before any of its changes.
       endWatch(changelog, EventType.NOT_LEADER);
@@ -124,6 +125,7 @@ final class ShardForwarder implements ChangelogListener {
     } else {
       TableInfo table = changelog.getTable();
       Epoch epoch = changelog.getEpoch();
+      TermLog terms = changelog.getTerms();
       long endOffset = changelog.getEndOffset();
       watches.put(feed.getGroupId(), new Watch(feed, epoch));
       RecentChanges.Tail tail = recentChanges.openTail(changelog, endOffset);
@@ -132,7 +134,7 @@ final class ShardForwarder implements ChangelogListener {
           .execute(
               () -> {
                 endpoint.getPublisher().shortenPauses();
-                feed.open(table, epoch, endOffset, tail);
+                feed.open(table, epoch, terms, endOffset, tail);
               });
     }
   }

@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.stream.ReaderRpcs.Offsets;
@@ -14,12 +15,11 @@ import java.util.TreeMap;
 /** One named reader in {@link ReaderState}. */
 final class StoredReader {
   static final int NO_EPOCH = -1;
-  static final long NO_TIMESTAMP = -2;
   private static final long NO_OFFSET = -1;
 
   private final long[] offsets;
   private final int[] epochs;
-  private final long[] timestamps;
+  private final int[] terms;
 
   /** The registry's version at each bucket's last change, for commands before format version 4. */
   private final long[] versions;
@@ -37,10 +37,9 @@ final class StoredReader {
     this.generation = generation;
     offsets = new long[bucketCount];
     epochs = new int[bucketCount];
-    timestamps = new long[bucketCount];
+    terms = new int[bucketCount];
     versions = new long[bucketCount];
     Arrays.fill(offsets, NO_OFFSET);
-    Arrays.fill(timestamps, NO_TIMESTAMP);
   }
 
   String getOwner() {
@@ -90,7 +89,7 @@ final class StoredReader {
             (bucket, offset) -> {
               offsets[bucket] = offset;
               epochs[bucket] = next.epochs().getOrDefault(bucket, NO_EPOCH);
-              timestamps[bucket] = next.timestamps().getOrDefault(bucket, NO_TIMESTAMP);
+              terms[bucket] = next.terms().getOrDefault(bucket, TermLog.UNKNOWN);
             });
   }
 
@@ -113,19 +112,19 @@ final class StoredReader {
     var result = new Offsets(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     for (int bucket = 0; bucket < offsets.length; bucket++) {
       if (offsets[bucket] != NO_OFFSET) {
-        addBucket(result, bucket, offsets[bucket], epochs[bucket], timestamps[bucket]);
+        addBucket(result, bucket, offsets[bucket], epochs[bucket], terms[bucket]);
       }
     }
     return new ReaderOffsets(name, owner, generation, result, commitTimeMicros);
   }
 
-  static void addBucket(Offsets target, int bucket, long offset, int epoch, long timestamp) {
+  static void addBucket(Offsets target, int bucket, long offset, int epoch, int term) {
     target.offsets().put(bucket, offset);
     if (epoch != NO_EPOCH) {
       target.epochs().put(bucket, epoch);
     }
-    if (timestamp != NO_TIMESTAMP) {
-      target.timestamps().put(bucket, timestamp);
+    if (term != TermLog.UNKNOWN) {
+      target.terms().put(bucket, term);
     }
   }
 
@@ -139,7 +138,7 @@ final class StoredReader {
       output.writeVarLong(offsets[bucket] - NO_OFFSET);
       output.writeVarLong(versions[bucket]);
       output.writeVarInt(epochs[bucket] - NO_EPOCH);
-      output.writeVarLong(timestamps[bucket] - NO_TIMESTAMP);
+      output.writeInt(terms[bucket]);
     }
   }
 
@@ -154,7 +153,7 @@ final class StoredReader {
       reader.offsets[bucket] = input.readVarLong() + NO_OFFSET;
       reader.versions[bucket] = input.readVarLong();
       reader.epochs[bucket] = readEpoch(input, formatVersion);
-      reader.timestamps[bucket] = readTimestamp(input, formatVersion);
+      reader.terms[bucket] = readTerm(input, formatVersion);
     }
     return reader;
   }
@@ -164,7 +163,7 @@ final class StoredReader {
     return formatVersion >= 3 ? input.readVarInt() + NO_EPOCH : 0;
   }
 
-  static long readTimestamp(ByteReader input, int formatVersion) {
-    return formatVersion >= 4 ? input.readVarLong() + NO_TIMESTAMP : NO_TIMESTAMP;
+  static int readTerm(ByteReader input, int formatVersion) {
+    return formatVersion >= 4 ? input.readInt() : TermLog.UNKNOWN;
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.server.tiering;
 
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.schema.Schema;
@@ -17,7 +18,8 @@ record Backlog(
     int epoch,
     long endOffset,
     long estimatedBytes,
-    UnreliableTimes unreliableTimes) {
+    UnreliableTimes unreliableTimes,
+    TermLog terms) {
   int getBucket() {
     return GroupIds.getBucket(groupId);
   }

@@ -226,7 +226,9 @@ final class FileJob {
       return false;
     }
     byteCount += inputBytes;
-    logs.put(backlog.getBucket(), new LogSummary(logChecksum, backlog.unreliableTimes()));
+    logs.put(
+        backlog.getBucket(),
+        new LogSummary(logChecksum, backlog.unreliableTimes(), backlog.terms()));
     if (written.isEmpty() || written.getLast().backlog().groupId() != backlog.groupId()) {
       written.add(inputs.element());
     }

@@ -1,9 +1,6 @@
 package io.lodestar.server.tiering;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lodestar.core.change.ChangeBatch;
-import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
@@ -20,7 +17,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -128,18 +124,14 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   @Override
   public void fenceHistory(
-      Changelog changelog,
-      int epoch,
-      long completeEndOffset,
-      long divergenceOffset,
-      Consumer<HistoryEnd> callback) {
+      Changelog changelog, int epoch, long completeEndOffset, Consumer<HistoryEnd> callback) {
+
     var request =
         new TieringRpcs.FenceBucket(
             changelog.getTable().id(),
             changelog.getBucket(),
             epoch,
             completeEndOffset,
-            divergenceOffset,
             changelog.isDropped());
     controller
         .callLeader(TieringRpcs.FENCE_BUCKET, request, FENCE_TIMEOUT_NANOS)
@@ -153,38 +145,9 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
                         LOG.debug("{} is retried: {}", request, failure.getMessage());
                         loop.schedule(
                             FENCE_RETRY_NANOS,
-                            () ->
-                                fenceHistory(
-                                    changelog,
-                                    epoch,
-                                    completeEndOffset,
-                                    divergenceOffset,
-                                    callback));
+                            () -> fenceHistory(changelog, epoch, completeEndOffset, callback));
                       }
                     }));
-  }
-
-  @Override
-  public void readTimestamp(Changelog changelog, long offset, Consumer<OptionalLong> callback) {
-    TableInfo table = changelog.getTable();
-    var range = new OffsetRange(changelog.getBucket(), offset, offset + 1);
-    history
-        .callBlocking(
-            () -> {
-              try (var changes = history.reader().openIndex(table).openChanges(List.of(range))) {
-                return OptionalLong.of(requireNonNull(changes.readBatch()).timestampMicros());
-              }
-            })
-        .exceptionally(
-            failure -> {
-              LOG.warn(
-                  "Cannot compare offset {} of bucket {} with history: {}",
-                  offset,
-                  changelog,
-                  failure.toString());
-              return OptionalLong.empty();
-            })
-        .thenAccept(timestamp -> loop.execute(() -> callback.accept(timestamp)));
   }
 
   /** Writes or a move wait for this answer, which the next poll would give up to a second later. */
@@ -337,6 +300,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         epoch,
         endOffset,
         byteCount,
-        changelog.getUnreliableTimes());
+        changelog.getUnreliableTimes(),
+        changelog.getTerms().selectPublished(endOffset));
   }
 }

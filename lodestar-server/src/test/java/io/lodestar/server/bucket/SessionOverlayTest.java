@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.Refusal;
@@ -20,7 +21,6 @@ import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.server.bucket.session.SessionOverlay;
 import io.lodestar.server.bucket.session.SessionTable;
 import io.lodestar.server.replication.Replica;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,7 +85,7 @@ class SessionOverlayTest {
   @Test
   void newEpochExpiresKnownAndLostSessions() {
     commitWrite(newBatch(1, 500, 0, 0));
-    entry.addEpoch(new EpochStart(1, 40, false, true, UnreliableTimes.NONE, OptionalLong.empty()));
+    entry.addEpoch(new EpochStart(1, 40, false, true, UnreliableTimes.NONE, false, TermLog.EMPTY));
     commitEntry();
     assertThat(state.getPosition().endOffset()).isEqualTo(40);
     assertThat(checkBatch(newBatch(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
@@ -94,7 +94,7 @@ class SessionOverlayTest {
 
   @Test
   void lostSessionOfClientWhoseClockIsAheadCannotOpen() {
-    entry.addEpoch(new EpochStart(1, 40, false, true, UnreliableTimes.NONE, OptionalLong.empty()));
+    entry.addEpoch(new EpochStart(1, 40, false, true, UnreliableTimes.NONE, false, TermLog.EMPTY));
     commitEntry();
     LogState decoded = LogState.read(new ByteReader(state.capture().get()), _ -> null);
     var overlay = new SessionOverlay(decoded.getSessions(), () -> SessionLimits.MAX);

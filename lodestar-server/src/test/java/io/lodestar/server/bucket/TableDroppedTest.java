@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.log.EpochStart;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class TableDroppedTest {
@@ -22,7 +22,7 @@ class TableDroppedTest {
     state.write(state.getPosition(), encoded);
 
     LogState installed = LogState.read(new ByteReader(encoded.toByteArray()), _ -> null);
-    entry.addEpoch(new EpochStart(1, 5, false, true, UnreliableTimes.NONE, OptionalLong.empty()));
+    entry.addEpoch(new EpochStart(1, 5, false, true, UnreliableTimes.NONE, false, TermLog.EMPTY));
     installed.apply(2, entry.seal(2), 0);
 
     assertThat(installed.getPosition().endOffset()).isEqualTo(5);

@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.history.metadata.ChangelogFile;
@@ -10,6 +11,7 @@ import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -90,7 +92,17 @@ class TableHistoryTest {
       var range = new FileRange(0, (long) index << 50, (index + 1L) << 50, 1L << 51, 1L << 51);
       history.acceptFile(
           new ChangelogFile(new ObjectNames(0, 1).newChangelogName(), 1L << 40, 0, List.of(range))
-              .withLogs(new TreeMap<>(Map.of(0, new LogSummary(Long.MIN_VALUE, times)))),
+              .withLogs(
+                  new TreeMap<>(
+                      Map.of(
+                          0,
+                          new LogSummary(
+                              Long.MIN_VALUE,
+                              times,
+                              new TermLog(
+                                  Collections.nCopies(
+                                      TermLog.MAX_PUBLISHED_TERM_COUNT,
+                                      new TermLog.Term(Long.MAX_VALUE, Integer.MAX_VALUE))))))),
           new int[1]);
     }
     assertThat(history.getAcceptedBytes())

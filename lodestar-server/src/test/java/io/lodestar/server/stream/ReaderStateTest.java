@@ -121,7 +121,8 @@ class ReaderStateTest {
         IntStream.range(0, ReaderState.MAX_OFFSET_COUNT / ReaderState.MAX_READER_COUNT)
             .boxed()
             .collect(Collectors.toMap(bucket -> bucket, _ -> 1L << 60));
-    var position = new Offsets(offsets, Map.of(), Maps.transformValues(offsets, _ -> 1L << 52));
+    var position =
+        new Offsets(offsets, Map.of(), Maps.transformValues(offsets, _ -> Integer.MAX_VALUE));
     for (int id = 1; id <= ReaderState.MAX_READER_COUNT; id++) {
       String name = "r%0127d".formatted(id);
       var commit =
@@ -148,7 +149,7 @@ class ReaderStateTest {
   }
 
   private static Offsets toOffsets(int bucket, long offset) {
-    return new Offsets(Map.of(bucket, offset), Map.of(bucket, 4), Map.of(bucket, 1000 + offset));
+    return new Offsets(Map.of(bucket, offset), Map.of(bucket, 4), Map.of(bucket, 1000));
   }
 
   private void commitOffset(Committer committer, long generation, int bucket, long offset) {

@@ -94,7 +94,7 @@ public final class PruningTables {
   }
 
   private static List<String> listKeysOfOtherBuckets(Table table, KeyCase keyCase) {
-    Map<Integer, Long> endOffsets = table.newScan().plan().getEndOffsets();
+    Map<Integer, Long> endOffsets = table.newScan().plan().getEndOffsets().getOffsets();
     List<String> keys = new ArrayList<>();
     for (String key : keyCase.others()) {
       var builder = new RowBuilder(table.getSchema());
@@ -122,7 +122,8 @@ public final class PruningTables {
     ClientContext context = getContext(client);
     for (KeyCase keyCase : CASES) {
       Table table = client.openTable(keyCase.table());
-      long[] endOffsets = Longs.toArray(table.newScan().plan().getEndOffsets().values());
+      long[] endOffsets =
+          Longs.toArray(table.newScan().plan().getEndOffsets().getOffsets().values());
       var reference = HistoryRpcs.TableReference.of(table.getInfo());
       Polling.waitUntil(
           keyCase.table() + " is tiered",

@@ -3,6 +3,7 @@ package io.lodestar.testkit.stream;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -26,6 +27,7 @@ final class FakeChangelog implements Changelog {
   TableInfo table;
   long tieredOffset;
   Epoch epoch = new Epoch(0, 0);
+  TermLog terms = TermLog.EMPTY;
   boolean leading = true;
   long timestampMicros = 1;
   int readCount;
@@ -75,6 +77,11 @@ final class FakeChangelog implements Changelog {
   void setLeading(boolean newValue) {
     leading = newValue;
     listener.onLeadershipChange(this);
+  }
+
+  @Override
+  public TermLog getTerms() {
+    return terms;
   }
 
   @Override

@@ -100,7 +100,7 @@ class GroupCatchUpTest extends StreamFixture {
   private double getMaxLagSeconds() {
     double maxLagSteps = 0;
     for (ChangeStream stream : streams) {
-      for (Map.Entry<Integer, Long> position : stream.getPositions().entrySet()) {
+      for (Map.Entry<Integer, Long> position : stream.getPositions().getOffsets().entrySet()) {
         double lag = changelogs.get(position.getKey()).getEndOffset() - position.getValue();
         maxLagSteps = Math.max(maxLagSteps, lag / getChangesPerStep(position.getKey()));
       }
@@ -113,6 +113,6 @@ class GroupCatchUpTest extends StreamFixture {
   }
 
   private static long sumPositions(ChangeStream stream) {
-    return stream.getPositions().values().stream().mapToLong(Long::longValue).sum();
+    return stream.getPositions().getOffsets().values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -61,7 +61,7 @@ abstract class StreamFixture {
 
     Reader(ChangeStream stream) {
       this.stream = stream;
-      positions = new TreeMap<>(stream.getStartOffsets());
+      positions = new TreeMap<>(stream.getStartOffsets().getOffsets());
     }
 
     void drainChanges() {
@@ -70,7 +70,7 @@ abstract class StreamFixture {
         assertThat(change.after().getValue("id")).isEqualTo(change.offset());
         positions.put(change.bucket(), change.offset() + 1);
       }
-      assertThat(stream.getPositions()).isEqualTo(positions);
+      assertThat(stream.getPositions().getOffsets()).isEqualTo(positions);
     }
   }
 

@@ -65,8 +65,7 @@ public final class ClusterScanSource implements ScanSource {
     TablePosition requested =
         endOffsets.selectBuckets(
             ranges.stream().map(VersionRange::bucket).collect(Collectors.toSet()));
-    TablePosition verified =
-        PositionVerifier.verifyInHistory(table.getInfo(), requested, plan.epochs());
+    TablePosition verified = PositionVerifier.verifyScanEnd(table, requested, plan.epochs());
     epochs = Maps.filterKeys(verified.getEpochs(), requested.getEpochs()::containsKey);
 
     List<BucketHistory> histories = new ArrayList<>();
@@ -83,7 +82,7 @@ public final class ClusterScanSource implements ScanSource {
 
   @Override
   public ChangeSource openHotLog(List<OffsetRange> ranges, @Nullable BitSet columns) {
-    return new StreamChangeSource(table, ranges, epochs, columns, readAhead);
+    return new StreamChangeSource(table, ranges, endOffsets.withEpochs(epochs), columns, readAhead);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.lodestar.client.internal.history;
 
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.PositionVerifier;
 import io.lodestar.client.internal.stream.ReadAhead;
 import io.lodestar.client.internal.stream.SessionStream;
 import io.lodestar.client.stream.ChangeStream;
@@ -18,7 +19,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +34,25 @@ final class StreamChangeSource implements ChangeSource {
   private Iterator<ChangeBatch> batches = Collections.emptyIterator();
   private long remainingCount;
 
-  /** {@code epochs} are those of the end offsets, and so also valid for the start offsets. */
+  /** The stream verifies {@code scanEnd}, which makes the lower start offsets valid too. */
   StreamChangeSource(
       TableContext table,
       List<OffsetRange> ranges,
-      Map<Integer, Integer> epochs,
+      TablePosition scanEnd,
       @Nullable BitSet columns,
       ReadAhead readAhead) {
     Schema schema = table.getInfo().schema();
     Function<Function<OffsetRange, Long>, TablePosition> toPosition =
         getOffset ->
-            TablePosition.of(
-                table.getInfo().uuid(),
-                ranges.stream().collect(Collectors.toMap(OffsetRange::bucket, getOffset)),
-                epochs);
+            scanEnd
+                .withOffsets(
+                    ranges.stream().collect(Collectors.toMap(OffsetRange::bucket, getOffset)))
+                .selectBuckets(ranges.stream().map(OffsetRange::bucket).toList());
     StreamOptions options =
         StreamOptions.DEFAULT
-            .withStart(new StreamStart.AtOffsets(toPosition.apply(OffsetRange::startOffset)))
+            .withStart(
+                new StreamStart.AtOffsets(
+                    PositionVerifier.markPublished(toPosition.apply(OffsetRange::startOffset))))
             .withEnd(new StreamEnd.AtOffsets(toPosition.apply(OffsetRange::endOffset)))
             // A backfill is encoded with its own columns, and yields to live readers.
             .withPreferHistory(true)

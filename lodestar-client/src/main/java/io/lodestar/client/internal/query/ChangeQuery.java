@@ -72,11 +72,12 @@ public record ChangeQuery(
     StreamStart start;
     if (from.equalsIgnoreCase("snapshot")) {
       TablePosition position =
-          TablePosition.copyOf(
-                  readerName == null ? Map.of() : table.getReaders().findOffsets(readerName))
+          (readerName == null
+                  ? TablePosition.ofBareOffsets(Map.of())
+                  : table.getReaders().findOffsets(readerName))
               .selectBuckets(selected);
       List<Integer> newBuckets =
-          selected.stream().filter(Predicate.not(position::containsKey)).toList();
+          selected.stream().filter(Predicate.not(position.getOffsets()::containsKey)).toList();
       fromSnapshot = position.isEmpty() || !newBuckets.isEmpty();
       if (fromSnapshot) {
         position = emitSnapshot(table, newBuckets, sink, admission, formatter).merge(position);
@@ -125,7 +126,7 @@ public record ChangeQuery(
       return start;
     }
     // The sink gets its first position before any leader has served the stream.
-    TablePosition position = TablePosition.copyOf(atOffsets.offsets());
+    TablePosition position = atOffsets.offsets();
     return new StreamStart.AtOffsets(
         getContext(table)
             .getClient()

@@ -5,7 +5,7 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.stream.NamedReaderClient;
 import io.lodestar.client.stream.ChangeStream;
-import java.util.Map;
+import io.lodestar.client.stream.TablePosition;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ final class OffsetCommitter {
   private final Table table;
   private final @Nullable String readerName;
   private final ChangeStream stream;
-  private Map<Integer, Long> committedOffsets = Map.of();
+  private @Nullable TablePosition committedOffsets;
   private long lastCommitNanos;
 
   /** Without a {@code readerName}, nothing is committed. */
@@ -30,11 +30,11 @@ final class OffsetCommitter {
   void commitIfDue() {
     long nowNanos = getContext(table).getClient().getLoop().getNanoTime();
     boolean isDue =
-        committedOffsets.isEmpty()
+        committedOffsets == null
             || stream.isFinished()
             || nowNanos - lastCommitNanos >= INTERVAL_NANOS;
     if (readerName != null && isDue && !stream.getPositions().equals(committedOffsets)) {
-      if (committedOffsets.isEmpty()) {
+      if (committedOffsets == null) {
         // No leader may have seen the start offsets yet.
         table.getReaders().commitOffsets(readerName, stream.getPositions());
       } else {

@@ -70,11 +70,14 @@ public record ScanQuery(
   private TablePosition findEndOffsets(TableContext table, List<Integer> selected) {
     if (asOf != null && !Positions.isTime(asOf)) {
       TablePosition end = parseEndOffsets(asOf).bindToTable(table.getInfo());
-      end.keySet().forEach(table.getInfo()::checkBucket);
+      end.getOffsets().keySet().forEach(table.getInfo()::checkBucket);
       selected.forEach(
           bucket ->
               checkArgument(
-                  end.containsKey(bucket), "position '%s' lacks bucket %s", asOf, bucket));
+                  end.getOffsets().containsKey(bucket),
+                  "position '%s' lacks bucket %s",
+                  asOf,
+                  bucket));
       return end.selectBuckets(selected);
     }
     var finder = new OffsetFinder(table);
@@ -103,7 +106,7 @@ public record ScanQuery(
     // A position that a stream returned names its table, and its offsets are exclusive.
     return position.getTableUuid() != null
         ? position
-        : position.withOffsets(Maps.transformValues(position, offset -> offset + 1));
+        : position.withOffsets(Maps.transformValues(position.getOffsets(), offset -> offset + 1));
   }
 
   /** {@code onStart} runs once the scan is admitted. */

@@ -48,13 +48,13 @@ public final class NamedReaderClient implements NamedReaders {
   }
 
   @Override
-  public void commitOffsets(String name, Map<Integer, Long> offsets) {
+  public void commitOffsets(String name, TablePosition offsets) {
     client.awaitMutation(() -> commitOffsetsAsync(name, offsets));
   }
 
   @Override
-  public CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets) {
-    return CompletableFuture.completedFuture(TablePosition.copyOf(offsets))
+  public CompletableFuture<?> commitOffsetsAsync(String name, TablePosition offsets) {
+    return CompletableFuture.completedFuture(offsets)
         .thenCompose(copy -> PositionVerifier.verifyCommit(table, copy))
         .thenCompose(position -> storePosition(name, position));
   }
@@ -77,7 +77,7 @@ public final class NamedReaderClient implements NamedReaders {
 
   /** Returns the parts of {@code position} that a reader stores. */
   public static ReaderRpcs.Offsets toOffsets(TablePosition position) {
-    return new ReaderRpcs.Offsets(position.getOffsets(), position.getEpochs(), Map.of());
+    return new ReaderRpcs.Offsets(position.getOffsets(), position.getEpochs(), position.getTerms());
   }
 
   @Override
@@ -209,6 +209,7 @@ public final class NamedReaderClient implements NamedReaders {
 
   private TablePosition toPosition(long generation, ReaderRpcs.Offsets offsets) {
     return TablePosition.of(reference.uuid(), offsets.offsets(), offsets.epochs())
+        .withTerms(offsets.terms())
         .withGeneration(generation)
         .bindToTable(table.getInfo());
   }

@@ -12,6 +12,7 @@ import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
 import io.lodestar.core.stream.StreamRpcs.OffsetKind;
@@ -114,7 +115,9 @@ public final class OffsetFinder {
               Map<Integer, Long> offsets = new TreeMap<>();
               buckets.forEach(bucket -> offsets.put(bucket, history.earliestOffsets()[bucket]));
               return PositionVerifier.verifyInHistory(
-                  table.getInfo(), TablePosition.copyOf(offsets), history.epochs());
+                  table.getInfo(),
+                  PositionVerifier.markPublished(TablePosition.ofBareOffsets(offsets)),
+                  history.epochs());
             });
   }
 
@@ -214,9 +217,17 @@ public final class OffsetFinder {
   private TablePosition toPosition(
       Map<Integer, BucketOffsets> answers, Function<BucketOffsets, Long> getOffset) {
     return TablePosition.of(
-        table.getInfo().uuid(),
-        mapAnswers(answers, getOffset),
-        mapAnswers(answers, BucketOffsets::epoch));
+            table.getInfo().uuid(),
+            mapAnswers(answers, getOffset),
+            mapAnswers(answers, BucketOffsets::epoch))
+        // An offset other than the leader's comes from history.
+        .withTerms(
+            mapAnswers(
+                answers,
+                answer ->
+                    getOffset.apply(answer) == answer.offset()
+                        ? answer.term()
+                        : TermLog.PUBLISHED));
   }
 
   private static BucketStatus toStatus(BucketOffsets answer) {

@@ -4,6 +4,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.ShardAddress;
 import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcException;
@@ -36,10 +37,17 @@ final class OffsetQuery {
   private final SortedMap<Integer, BucketOffsets> answers = new TreeMap<>();
   private final CompletableFuture<SortedMap<Integer, BucketOffsets>> result =
       new CompletableFuture<>();
+  private final Map<Integer, Long> termOffsets;
   private int activeCallCount;
 
-  private OffsetQuery(TableContext table, OffsetKind kind, long timestampMicros, Duration timeout) {
+  private OffsetQuery(
+      TableContext table,
+      OffsetKind kind,
+      long timestampMicros,
+      Map<Integer, Long> termOffsets,
+      Duration timeout) {
     this.table = table;
+    this.termOffsets = termOffsets;
     this.kind = kind;
     this.timestampMicros = timestampMicros;
     loop = table.getClient().getLoop();
@@ -53,8 +61,20 @@ final class OffsetQuery {
       OffsetKind kind,
       long timestampMicros,
       Duration timeout) {
-    ClientContext client = table.getClient();
-    var query = new OffsetQuery(table, kind, timestampMicros, timeout);
+    return start(new OffsetQuery(table, kind, timestampMicros, Map.of(), timeout), buckets);
+  }
+
+  /** Finds the ends of the buckets of {@code position}, with the terms at its own offsets. */
+  static CompletableFuture<SortedMap<Integer, BucketOffsets>> findEndsAndTerms(
+      TableContext table, TablePosition position, Duration timeout) {
+    return start(
+        new OffsetQuery(table, OffsetKind.END, 0, position.getOffsets(), timeout),
+        position.getBuckets());
+  }
+
+  private static CompletableFuture<SortedMap<Integer, BucketOffsets>> start(
+      OffsetQuery query, List<Integer> buckets) {
+    ClientContext client = query.table.getClient();
     Runnable abort = () -> query.result.completeExceptionally(ClientContext.newClosedException());
     client.addCloseListener(abort);
     query.result.whenComplete((unused, failure) -> client.removeCloseListener(abort));
@@ -103,9 +123,15 @@ final class OffsetQuery {
 
   private void callLeader(ShardAddress leader, List<Integer> buckets, int attemptCount) {
     activeCallCount++;
+    Map<Integer, Long> requestedTerms = new TreeMap<>();
+    buckets.forEach(bucket -> requestedTerms.computeIfAbsent(bucket, termOffsets::get));
     var request =
         new StreamRpcs.OffsetRequest(
-            HistoryRpcs.TableReference.of(table.getInfo()), buckets, kind, timestampMicros);
+            HistoryRpcs.TableReference.of(table.getInfo()),
+            buckets,
+            kind,
+            timestampMicros,
+            requestedTerms);
     table
         .getClient()
         .getRpc()

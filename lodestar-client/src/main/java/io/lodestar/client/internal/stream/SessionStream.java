@@ -62,7 +62,7 @@ public final class SessionStream implements ChangeStream {
     queue = session.getQueue();
     startOffsets = plan.start();
     positions = new long[table.getInfo().bucketCount()];
-    startOffsets.forEach((bucket, offset) -> positions[bucket] = offset);
+    startOffsets.getOffsets().forEach((bucket, offset) -> positions[bucket] = offset);
     Schema schema = table.getInfo().schema();
     emptyCursor = new BatchCursor(schema, List.of());
     openCursor = emptyCursor;
@@ -189,13 +189,13 @@ public final class SessionStream implements ChangeStream {
   public TablePosition getStartOffsets() {
     return session
         .getEpochs()
-        .toPosition(startOffsets)
+        .toPosition(startOffsets.getOffsets())
         .withGeneration(startOffsets.getGeneration());
   }
 
   @Override
   public TablePosition getPositions() {
-    SortedMap<Integer, Long> result = new TreeMap<>(startOffsets);
+    SortedMap<Integer, Long> result = new TreeMap<>(startOffsets.getOffsets());
     result.replaceAll((bucket, unused) -> positions[bucket]);
     return session.getEpochs().toPosition(result).withGeneration(startOffsets.getGeneration());
   }
@@ -203,6 +203,11 @@ public final class SessionStream implements ChangeStream {
   @Override
   public @Nullable Integer getEpoch(int bucket) {
     return session.getEpochs().getEpoch(bucket);
+  }
+
+  @Override
+  public int getTerm(int bucket, long offset) {
+    return session.getTerms().findTerm(bucket, offset);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lodestar.client.internal.stream;
 
+import com.google.common.collect.Maps;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.EpochHistory;
@@ -19,16 +20,21 @@ final class StreamEpochs {
   private final TableContext table;
   private final Map<Integer, Integer> epochs;
   private final Map<Integer, Integer> endEpochs;
+  private final TablePosition end;
+  private final StreamTerms terms;
 
-  StreamEpochs(TableContext table, StreamPlan plan) {
+  StreamEpochs(TableContext table, StreamPlan plan, StreamTerms terms) {
     this.table = table;
+    this.terms = terms;
+    end = plan.end();
     epochs = new ConcurrentHashMap<>(plan.start().getEpochs());
     endEpochs = new TreeMap<>(plan.end().getEpochs());
   }
 
   /** {@code offsets} must not exceed the stream's next offsets. Thread-safe. */
   TablePosition toPosition(Map<Integer, Long> offsets) {
-    return TablePosition.of(table.getInfo().uuid(), offsets, epochs);
+    return TablePosition.of(table.getInfo().uuid(), offsets, epochs)
+        .withTerms(Maps.transformEntries(offsets, terms::findTerm));
   }
 
   /** Thread-safe. */
@@ -50,7 +56,7 @@ final class StreamEpochs {
 
   private CompletableFuture<Void> verifyWithLeaders(
       TablePosition position, Map<Integer, Integer> target) {
-    return PositionVerifier.verifyWithLeaders(table, position, List.copyOf(position.keySet()))
+    return PositionVerifier.verifyWithLeaders(table, position, position.getBuckets())
         .thenAcceptAsync(result -> target.putAll(result.getEpochs()), table.getClient().getLoop());
   }
 
@@ -61,9 +67,9 @@ final class StreamEpochs {
     epochs.putAll(
         PositionVerifier.verifyInHistory(table.getInfo(), getNextOffsets(states), history)
             .getEpochs());
-    endEpochs.putAll(
-        PositionVerifier.verifyInHistory(table.getInfo(), getEndOffsets(states), history)
-            .getEpochs());
+    // The ends may lie beyond what that leader has compared with history, so they keep their
+    // epochs.
+    var unused = PositionVerifier.verifyInHistory(table.getInfo(), getEndOffsets(states), history);
   }
 
   private TablePosition getNextOffsets(List<BucketState> states) {
@@ -77,6 +83,6 @@ final class StreamEpochs {
     Map<Integer, Long> offsets = new TreeMap<>();
     states.forEach(state -> offsets.put(state.bucket, state.endOffset));
     offsets.keySet().retainAll(endEpochs.keySet());
-    return TablePosition.of(table.getInfo().uuid(), offsets, endEpochs);
+    return TablePosition.of(table.getInfo().uuid(), offsets, endEpochs).withTerms(end.getTerms());
   }
 }

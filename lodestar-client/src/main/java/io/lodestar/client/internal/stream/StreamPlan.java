@@ -1,7 +1,6 @@
 package io.lodestar.client.internal.stream;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -104,8 +103,7 @@ record StreamPlan(
             ? committed.fallback()
             : options.start();
     if (initialStart instanceof StreamStart.AtOffsets start) {
-      buckets =
-          buckets != null ? buckets : List.copyOf(bindOffsets(table, start.offsets()).keySet());
+      buckets = buckets != null ? buckets : start.offsets().bindToTable(table).getBuckets();
       checkCovered(start.offsets(), buckets, "start");
     } else if (buckets == null) {
       buckets = IntStream.range(0, table.bucketCount()).boxed().toList();
@@ -117,9 +115,10 @@ record StreamPlan(
     return buckets;
   }
 
-  private static void checkCovered(Map<Integer, Long> offsets, List<Integer> buckets, String kind) {
+  private static void checkCovered(TablePosition position, List<Integer> buckets, String kind) {
     for (int bucket : buckets) {
-      checkArgument(offsets.containsKey(bucket), "bucket %s has no %s offset", bucket, kind);
+      checkArgument(
+          position.getOffsets().containsKey(bucket), "bucket %s has no %s offset", bucket, kind);
     }
   }
 
@@ -132,7 +131,9 @@ record StreamPlan(
           .thenCompose(
               offsets -> {
                 List<Integer> others =
-                    buckets.stream().filter(bucket -> !offsets.containsKey(bucket)).toList();
+                    buckets.stream()
+                        .filter(bucket -> !offsets.getOffsets().containsKey(bucket))
+                        .toList();
                 return findStartOffsets(table, others, committed.fallback(), prefersHistory)
                     .thenApply(
                         fallbacks ->
@@ -143,7 +144,7 @@ record StreamPlan(
     }
     if (start instanceof StreamStart.AtOffsets atOffsets) {
       return CompletableFuture.completedFuture(
-          bindOffsets(table.getInfo(), atOffsets.offsets()).selectBuckets(buckets));
+          PositionVerifier.bindStart(table.getInfo(), atOffsets.offsets().selectBuckets(buckets)));
     }
     if (start instanceof StreamStart.AtTime atTime) {
       return finder.findOffsetsAt(buckets, Timestamps.toMicros(atTime.time()));
@@ -161,37 +162,39 @@ record StreamPlan(
     if (end instanceof StreamEnd.Current) {
       return new OffsetFinder(table).findEndOffsets(buckets);
     }
-    Map<Integer, Long> offsets =
-        end instanceof StreamEnd.AtOffsets atOffsets ? atOffsets.offsets() : Map.of();
-    return CompletableFuture.completedFuture(bindOffsets(table.getInfo(), offsets));
-  }
-
-  private static TablePosition bindOffsets(TableInfo table, Map<Integer, Long> offsets) {
-    return TablePosition.copyOf(offsets).bindToTable(table);
+    TablePosition offsets =
+        end instanceof StreamEnd.AtOffsets atOffsets
+            ? atOffsets.offsets()
+            : TablePosition.ofBareOffsets(Map.of());
+    return CompletableFuture.completedFuture(offsets.bindToTable(table.getInfo()));
   }
 
   /** The session verifies only the buckets that it reads. */
   private static CompletableFuture<TablePosition> verifyEmptyRanges(
       TableContext table, TablePosition starts, TablePosition ends) {
     List<Integer> buckets = new ArrayList<>();
-    starts
-        .getEpochs()
-        .forEach(
-            (bucket, epoch) -> {
-              if (!epoch.equals(ends.getEpochs().getOrDefault(bucket, epoch))
-                  && requireNonNull(starts.get(bucket)) >= requireNonNull(ends.get(bucket))) {
-                buckets.add(bucket);
-              }
-            });
+    for (int bucket : starts.getBuckets()) {
+      if (starts.getOffset(bucket) >= ends.getOffsets().getOrDefault(bucket, Long.MAX_VALUE)
+          && (haveDifferentValues(starts.getEpochs(), ends.getEpochs(), bucket)
+              || haveDifferentValues(starts.getTerms(), ends.getTerms(), bucket))) {
+        buckets.add(bucket);
+      }
+    }
     return PositionVerifier.verifyWithLeaders(table, starts, buckets);
   }
 
+  private static boolean haveDifferentValues(
+      Map<Integer, Integer> first, Map<Integer, Integer> second, int bucket) {
+    Integer value = first.get(bucket);
+    return value != null && !value.equals(second.getOrDefault(bucket, value));
+  }
+
   private static List<OffsetRange> toRanges(
-      List<Integer> buckets, Map<Integer, Long> starts, Map<Integer, Long> ends, StreamEnd end) {
+      List<Integer> buckets, TablePosition starts, TablePosition ends, StreamEnd end) {
     List<OffsetRange> ranges = new ArrayList<>();
     for (int bucket : buckets) {
-      long startOffset = requireNonNull(starts.get(bucket));
-      long endOffset = ends.getOrDefault(bucket, Long.MAX_VALUE);
+      long startOffset = starts.getOffset(bucket);
+      long endOffset = ends.getOffsets().getOrDefault(bucket, Long.MAX_VALUE);
       if (startOffset > endOffset && end instanceof StreamEnd.Current) {
         throw newBeyondEndException(bucket, startOffset, endOffset);
       }

@@ -10,6 +10,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
@@ -54,6 +55,7 @@ final class StreamSession {
   private final DeliveryQueue queue;
   private final HistorySource history;
   private final StreamEpochs epochs;
+  private final StreamTerms terms;
   private final Runnable closeListener = this::handleClientClose;
 
   /** The buckets that have not reached their end. */
@@ -96,7 +98,8 @@ final class StreamSession {
                 Objects.requireNonNullElse(outageTimeout, client.getConfig().requestTimeout()));
     queue = new DeliveryQueue(readAhead.queueBytes(), this::resumeLater);
     history = new HistorySource(table, plan, readAhead.coldWorkerCount(), queue, this);
-    epochs = new StreamEpochs(table, plan);
+    terms = new StreamTerms(plan.start(), info.bucketCount());
+    epochs = new StreamEpochs(table, plan, terms);
     for (OffsetRange range : plan.ranges()) {
       if (range.countChanges() > 0) {
         buckets.put(range.bucket(), new BucketState(range));
@@ -110,6 +113,10 @@ final class StreamSession {
 
   StreamEpochs getEpochs() {
     return epochs;
+  }
+
+  StreamTerms getTerms() {
+    return terms;
   }
 
   void start() {
@@ -250,12 +257,14 @@ final class StreamSession {
           verifyEpochs(flow);
         }
       }
+      case TERM -> terms.addTerm(state, new TermLog.Term(event.value(), (int) event.secondValue()));
       case NOT_LEADER -> retryElsewhere(state, flow, (int) event.value());
       case UNKNOWN_BUCKET -> {
         table.requestRoutingRefresh();
         retryElsewhere(state, flow, NodeInfo.NO_NODE);
       }
       case IN_HISTORY -> {
+        terms.setTieredOffset(state.bucket, event.value());
         state.flow = null;
         state.historyEndOffset = Math.min(event.value(), state.endOffset);
         requestAssignment();

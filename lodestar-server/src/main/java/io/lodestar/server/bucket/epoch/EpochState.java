@@ -2,13 +2,21 @@ package io.lodestar.server.bucket.epoch;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.server.bucket.log.AppliedEntry;
 import io.lodestar.server.bucket.log.BucketStateModule;
+import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.EpochStart;
 
-/** The current {@link Epoch} of a bucket. */
+/** The current {@link Epoch} of a bucket, and the terms that wrote its changes. */
 public final class EpochState implements BucketStateModule {
   private Epoch epoch = Epoch.FIRST;
+
+  private TermLog terms = TermLog.EMPTY;
+
+  public TermLog getTerms() {
+    return terms;
+  }
 
   public Epoch getEpoch() {
     return epoch;
@@ -16,12 +24,12 @@ public final class EpochState implements BucketStateModule {
 
   @Override
   public int[] getRecordKinds() {
-    return new int[0];
+    return new int[] {Entries.TERM};
   }
 
   @Override
   public void applyRecord(int kind, ByteReader input, AppliedEntry entry) {
-    throw new AssertionError("the epoch state has no record of kind " + kind);
+    terms = terms.withTerm(new TermLog.Term(entry.baseOffset(), input.readInt()));
   }
 
   @Override
@@ -33,7 +41,9 @@ public final class EpochState implements BucketStateModule {
         new Epoch(
             start.number(),
             start.historyEndOffset(),
-            start.divergenceOffset().orElse(commonEndOffset));
+            start.divergenceOffset().orElse(commonEndOffset),
+            start.replacesChanges() ? start.number() : epoch.lastReplacingNumber());
+    terms = start.terms();
   }
 
   @Override
@@ -41,18 +51,23 @@ public final class EpochState implements BucketStateModule {
     output.writeVarInt(epoch.number());
     output.writeVarLong(epoch.historyEndOffset());
     output.writeVarLong(epoch.commonEndOffset());
+    output.writeVarInt(epoch.lastReplacingNumber());
+    terms.write(output);
   }
 
   @Override
   public void readSnapshot(ByteReader input, int stateVersion) {
     epoch = new Epoch(input.readVarInt(), input.readVarLong());
     if (stateVersion >= 6) {
-      readCommonEndOffset(input);
+      epoch =
+          new Epoch(
+              epoch.number(), epoch.historyEndOffset(), input.readVarLong(), input.readVarInt());
+      terms = TermLog.read(input);
     }
   }
 
   /** In a state of format version 5, this field follows all modules. */
   public void readCommonEndOffset(ByteReader input) {
-    epoch = new Epoch(epoch.number(), epoch.historyEndOffset(), input.readVarLong());
+    epoch = new Epoch(epoch.number(), epoch.historyEndOffset(), input.readVarLong(), 0);
   }
 }

@@ -34,7 +34,9 @@ import java.util.zip.CRC32C;
  *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog, byte mayLackEntries
  *               and the unreliable times of history (both from version 2); alone in its
  *               entry. Unless keepsLog is set, the bucket continues at historyEndOffset.
- *               A varlong commonEndOffset follows if that is below historyEndOffset.
+ *               From version 6, byte replacesChanges and the bucket's terms follow. In
+ *               version 5, a varlong commonEndOffset does if it is below historyEndOffset.
+ *      TERM     int id, random; in the first entry with changes of each leader term
  *      TABLE_DROPPED  no field. The table was dropped, and no write follows.
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
@@ -74,6 +76,7 @@ public final class Entries {
   public static final int KEY_HORIZON = 19;
   public static final int WRITER_TOKEN = 20;
   public static final int WRITER_CHANGES = 21;
+  public static final int TERM = 26;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
   public static final int OPERATION_FLAG = 4;

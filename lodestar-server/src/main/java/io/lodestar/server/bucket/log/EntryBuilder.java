@@ -155,6 +155,11 @@ public final class EntryBuilder {
     start.write(records);
   }
 
+  public void addTerm(int id) {
+    records.writeByte(Entries.TERM);
+    records.writeInt(id);
+  }
+
   public void addUnreliableTimes(UnreliableTimes times) {
     records.writeByte(Entries.UNRELIABLE_TIMES);
     times.write(records);

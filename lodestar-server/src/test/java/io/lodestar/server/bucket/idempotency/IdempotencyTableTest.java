@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.KeyIdentity;
@@ -20,7 +21,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -165,7 +165,7 @@ class IdempotencyTableTest {
   private void startEpoch(boolean keepsLog, boolean mayLackEntries, long endOffset) {
     table.startEpoch(
         new EpochStart(
-            1, endOffset, keepsLog, mayLackEntries, UnreliableTimes.NONE, OptionalLong.empty()),
+            1, endOffset, keepsLog, mayLackEntries, UnreliableTimes.NONE, false, TermLog.EMPTY),
         createEntry(endOffset));
   }
 

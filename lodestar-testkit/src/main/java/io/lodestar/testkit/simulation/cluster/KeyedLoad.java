@@ -166,6 +166,7 @@ public final class KeyedLoad {
   private Map<Integer, List<WriteResult>> readChanges(Table table) {
     long[] remainingCount = {0};
     await(new OffsetFinder(getContext(table)).findEndOffsets(BUCKETS))
+        .getOffsets()
         .forEach((_, endOffset) -> remainingCount[0] += endOffset);
     Map<Integer, List<WriteResult>> changesByKey = new HashMap<>();
     try (ChangeStream stream =

@@ -7,6 +7,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.row.RowReader;
@@ -60,7 +61,10 @@ final class ProjectionReader {
             StreamOptions.DEFAULT
                 .withColumns(columns)
                 .withPreferHistory(simulation.getRandom().nextBoolean())
-                .withStart(new StreamStart.AtOffsets(Map.of(first.bucket(), first.offset())))
+                .withStart(
+                    new StreamStart.AtOffsets(
+                        TablePosition.ofBareOffsets(Map.of(first.bucket(), first.offset()))
+                            .bindToTable(client.getTable().getInfo())))
                 .withEnd(
                     new StreamEnd.AtOffsets(
                         Map.of(first.bucket(), expectedChanges.getLast().offset() + 1))))

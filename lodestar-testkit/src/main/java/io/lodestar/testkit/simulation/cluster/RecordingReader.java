@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.ItemChange;
@@ -21,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows a change stream and records what it delivers. After an outage it resumes by offset. */
+/**
+ * Follows a change stream and records what it delivers. After an outage it resumes at its position.
+ */
 public final class RecordingReader {
   private static final Logger logger = LoggerFactory.getLogger(RecordingReader.class);
   private static final Duration REOPEN_DELAY = Duration.ofMillis(500);
@@ -31,6 +35,7 @@ public final class RecordingReader {
   private final ClientHistory history;
   private final StreamOptions options;
   private final Map<Integer, Long> positions;
+  private TablePosition start;
   private Consumer<ItemChange> listener = _ -> {};
   private Set<ErrorCode> expectedErrors = Set.of(ErrorCode.UNAVAILABLE);
   private @Nullable ChangeStream stream;
@@ -48,6 +53,7 @@ public final class RecordingReader {
     this.history = history;
     options = StreamOptions.DEFAULT.withPreferHistory(prefersHistory);
     positions = new TreeMap<>(startOffsets);
+    start = bindOffsets();
     open();
   }
 
@@ -82,7 +88,7 @@ public final class RecordingReader {
     }
     client
         .getTable()
-        .openStreamAsync(options.withStart(new StreamStart.AtOffsets(positions)))
+        .openStreamAsync(options.withStart(new StreamStart.AtOffsets(start)))
         .whenComplete(
             (opened, failure) -> {
               if (failure != null) {
@@ -117,8 +123,18 @@ public final class RecordingReader {
   private void reopen(Throwable failure) {
     logger.debug("Reopening the stream at {} after {}", positions, failure.toString());
     RecordingClient.checkFailure(simulation, failure, expectedErrors);
+    if (ClientContext.convertFailure(failure).getCode() == ErrorCode.FAILED_PRECONDITION) {
+      start = bindOffsets();
+    } else if (stream != null) {
+      start = TablePosition.parse(stream.getPositions().toString());
+    }
     closeStream();
     client.getClient().getLoop().schedule(REOPEN_DELAY.toNanos(), this::open);
+  }
+
+  /** Returns the next offsets as those of the current epochs. */
+  private TablePosition bindOffsets() {
+    return TablePosition.ofBareOffsets(positions).bindToTable(client.getTable().getInfo());
   }
 
   private void closeStream() {

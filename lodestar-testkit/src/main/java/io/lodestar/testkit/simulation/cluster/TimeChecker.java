@@ -121,7 +121,7 @@ public final class TimeChecker {
                 return false;
               }
               for (TimedWrite write : permanent.getWrites()) {
-                if (write.offset() < requireNonNull(offsets.get(write.bucket()))
+                if (write.offset() < requireNonNull(offsets.getOffsets().get(write.bucket()))
                     ? write.startMicros() > timeMicros + MAX_SKEW_MICROS
                     : write.endMicros() < timeMicros - MAX_SKEW_MICROS) {
                   reportViolation("time " + timeMicros + " resolved to " + offsets, write);

@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -282,7 +281,7 @@ public final class Workload {
   private Map<Integer, Long> awaitReaders() {
     var finder = new OffsetFinder(getContext(auditor.getTable()));
     Map<Integer, Long> endOffsets =
-        new TreeMap<>(await("the end offsets are known", finder.findEndOffsets(buckets)));
+        await("the end offsets are known", finder.findEndOffsets(buckets)).getOffsets();
     for (RecordingReader reader : readers) {
       reader.setStalled(false);
     }

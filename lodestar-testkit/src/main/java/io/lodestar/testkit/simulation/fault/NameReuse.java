@@ -169,18 +169,23 @@ final class NameReuse {
             .thenRun(() -> checker.checkCurrent("a lookup", table.getInfo(), minTableId)));
   }
 
-  /** Saves a position of {@code table}, and checks that one of the previous table fails on it. */
+  /**
+   * Saves a position of {@code table}, and checks that one of the previous table, and bare offsets,
+   * fail on it.
+   */
   private CompletableFuture<?> checkOldPosition(Table table) {
     int tableId = table.getInfo().id();
     SortedMap<Integer, TablePosition> earlier = savedPositions.headMap(tableId);
     if (!earlier.isEmpty()) {
-      TablePosition position = earlier.lastEntry().getValue();
-      completedFuture(StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(position)))
-          .thenCompose(table::openStreamAsync)
-          .thenRun(
-              () ->
-                  simulation.fail(
-                      "table id %d accepted the position %s".formatted(tableId, position), null));
+      for (TablePosition position :
+          List.of(earlier.lastEntry().getValue(), TablePosition.parse("0:1"))) {
+        completedFuture(StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(position)))
+            .thenCompose(table::openStreamAsync)
+            .thenRun(
+                () ->
+                    simulation.fail(
+                        "table id %d accepted the position %s".formatted(tableId, position), null));
+      }
     }
     return new OffsetFinder(getContext(table))
         .findEndOffsets(List.of(0))

@@ -230,7 +230,7 @@ class ClockScenarioTest {
     Checkpoint during = writeCheckpoint(table);
 
     var finder = new OffsetFinder(getContext(table.getTable()));
-    assertThat(await(finder.findOffsetsAsOf(BUCKETS, during.timeMicros())))
+    assertThat(await(finder.findOffsetsAsOf(BUCKETS, during.timeMicros())).getOffsets())
         .as("the offsets at the true time")
         .containsAllEntriesOf(during.offsets());
   }
@@ -249,9 +249,9 @@ class ClockScenarioTest {
 
   private void assertResolved(Table table, Checkpoint checkpoint) {
     var finder = new OffsetFinder(getContext(table));
-    assertThat(await(finder.findOffsetsAsOf(BUCKETS, checkpoint.timeMicros())))
+    assertThat(await(finder.findOffsetsAsOf(BUCKETS, checkpoint.timeMicros())).getOffsets())
         .containsAllEntriesOf(checkpoint.offsets());
-    assertThat(await(finder.findOffsetsAt(BUCKETS, checkpoint.timeMicros())))
+    assertThat(await(finder.findOffsetsAt(BUCKETS, checkpoint.timeMicros())).getOffsets())
         .containsAllEntriesOf(checkpoint.offsets());
   }
 
@@ -264,7 +264,7 @@ class ClockScenarioTest {
   }
 
   private Map<Integer, Long> findEndOffsets(Table table) {
-    return Map.copyOf(await(new OffsetFinder(getContext(table)).findEndOffsets(BUCKETS)));
+    return await(new OffsetFinder(getContext(table)).findEndOffsets(BUCKETS)).getOffsets();
   }
 
   private TimedTable createTable(int replicaCount, Map<String, String> options) {

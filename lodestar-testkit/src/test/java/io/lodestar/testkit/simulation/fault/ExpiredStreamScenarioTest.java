@@ -46,7 +46,7 @@ class ExpiredStreamScenarioTest {
         List.of(StreamStart.EARLIEST, new StreamStart.AtOffsets(Map.of(bucket, earliestOffset)))) {
       ChangeStream stream =
           scenario.await(table.openStreamAsync(StreamOptions.DEFAULT.withStart(start)));
-      assertThat(stream.getPositions().get(bucket)).isEqualTo(earliestOffset);
+      assertThat(stream.getPositions().getOffsets().get(bucket)).isEqualTo(earliestOffset);
     }
     for (StreamStart start :
         List.of(
@@ -67,6 +67,6 @@ class ExpiredStreamScenarioTest {
                 StreamOptions.DEFAULT
                     .withStart(new StreamStart.AtOffsets(Map.of(bucket, earliestOffset - 1)))
                     .withIncludeExpired(true)));
-    assertThat(recovery.getPositions().get(bucket)).isEqualTo(earliestOffset - 1);
+    assertThat(recovery.getPositions().getOffsets().get(bucket)).isEqualTo(earliestOffset - 1);
   }
 }

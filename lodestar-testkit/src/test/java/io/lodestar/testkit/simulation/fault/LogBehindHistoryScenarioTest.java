@@ -42,11 +42,14 @@ class LogBehindHistoryScenarioTest {
   private static final int TIERED_WRITE_COUNT = 5;
   private static final String WARNING = "A log conflicts with history";
 
+  /** The positions before and after the first change that history lacks, and at history's end. */
+  private record Divergence(TablePosition common, TablePosition diverged, TablePosition history) {}
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void writeWaitsUntilTheOperatorStartsAnEpochAtTheEndOfHistory(int nodeCount) {
     Scenario scenario = createScenario(nodeCount);
-    long historyEndOffset = tierWritesAndRestoreDisks(scenario);
+    long historyEndOffset = tierWritesAndRestoreDisks(scenario).getOffset(0);
 
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
     CompletableFuture<WriteRecord> write = addClient(scenario).write(Scenario.addStock(1));
@@ -64,12 +67,12 @@ class LogBehindHistoryScenarioTest {
   @ValueSource(ints = {2, 5, 8})
   void writesDuringBlobOutageAreNeitherTieredNorCountedAsTiered(int writeCount) {
     Scenario scenario = createScenario(3);
-    long historyEndOffset = tierWritesAndRestoreDisks(scenario);
+    TablePosition common = findEnd(scenario);
+    TablePosition history = tierWritesAndRestoreDisks(scenario);
+    long historyEndOffset = history.getOffset(0);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    for (int count = 0; count < writeCount; count++) {
-      scenario.await(addClient(scenario).write(Scenario.addStock(100)));
-    }
+    TablePosition diverged = writeDivergedChanges(scenario, writeCount);
 
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.runMillis(40_000);
@@ -82,7 +85,7 @@ class LogBehindHistoryScenarioTest {
     scenario.waitForStatusText(WARNING);
     acceptLoss(scenario);
     assertContinuesFromHistory(scenario, historyEndOffset);
-    assertEpochStart(scenario, historyEndOffset - TIERED_WRITE_COUNT);
+    assertOnlyDivergedPositionIsRefused(scenario, new Divergence(common, diverged, history));
   }
 
   @ParameterizedTest
@@ -107,7 +110,7 @@ class LogBehindHistoryScenarioTest {
       symptom = "the offset of the write.*to be greater than or equal to")
   void writeDuringBlobOutageTakesNoTieredOffset() {
     Scenario scenario = createScenario(3);
-    long historyEndOffset = tierWritesAndRestoreDisks(scenario);
+    long historyEndOffset = tierWritesAndRestoreDisks(scenario).getOffset(0);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
 
@@ -183,67 +186,60 @@ class LogBehindHistoryScenarioTest {
   @Test
   void positionAfterADiscardedChangeIsRefused() {
     Scenario scenario = createScenario(3);
-    long discardedOffset = divergeDuringBlobOutage(scenario);
+    Divergence divergence = divergeDuringBlobOutage(scenario);
     acceptLoss(scenario);
     scenario.await(addClient(scenario).write(Scenario.addStock(1)));
 
-    assertThat(readChange(scenario, discardedOffset + 1))
-        .as("the change after a discarded one")
-        .isNull();
-    assertThat(readChange(scenario, discardedOffset))
-        .as("the change after the last common one")
-        .isNotNull();
+    assertOnlyDivergedPositionIsRefused(scenario, divergence);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 8})
-  void epochStartsAtDivergenceThatPrecedesTheLastChangeOfHistory(int writeCount) {
+  void forcedEpochRefusesPositionAfterChangeThatPrecedesHistory(int writeCount) {
     Scenario scenario = createScenario(3);
-    long divergenceOffset = divergeBeforeLastChangeOfHistory(scenario, writeCount);
+    Divergence divergence = divergeBeforeLastChangeOfHistory(scenario, writeCount);
 
     acceptLoss(scenario);
     scenario.await(addClient(scenario).write(Scenario.addStock(1)));
 
-    assertEpochStart(scenario, divergenceOffset);
+    assertOnlyDivergedPositionIsRefused(scenario, divergence);
   }
 
   @Test
-  void declaredLossStartsItsEpochAtTheDivergenceOfServedChanges() {
+  void declaredLossRefusesPositionAfterDivergedChange() {
     Scenario scenario = createScenario(3);
-    long discardedOffset = divergeDuringBlobOutage(scenario);
+    Divergence divergence = divergeDuringBlobOutage(scenario);
     SimulatedNode leader = scenario.awaitLeader();
     leader.destroy();
 
     scenario.declareLost(leader);
     scenario.await(addClient(scenario).write(Scenario.addStock(1)));
 
-    assertEpochStart(scenario, discardedOffset);
+    assertOnlyDivergedPositionIsRefused(scenario, divergence);
   }
 
   @Test
-  void restartedSurvivorStartsItsEpochAtTheDivergence() {
+  void restartedSurvivorRefusesPositionAfterDivergedChange() {
     Scenario scenario = createScenario(3);
-    long discardedOffset = divergeDuringBlobOutage(scenario);
+    Divergence divergence = divergeDuringBlobOutage(scenario);
     SimulatedNode survivor = scenario.awaitLeader();
     survivor.kill();
 
     recoverFromSurvivor(scenario, survivor);
 
-    assertEpochStart(scenario, discardedOffset);
+    assertOnlyDivergedPositionIsRefused(scenario, divergence);
   }
 
   @Test
   void restartedSurvivorRefusesPositionAfterChangeThatPrecedesHistory() {
     Scenario scenario = createScenario(3);
-    long divergenceOffset = divergeBeforeLastChangeOfHistory(scenario, 2);
+    Divergence divergence = divergeBeforeLastChangeOfHistory(scenario, 2);
     SimulatedNode survivor = scenario.awaitLeader();
     survivor.kill();
 
     recoverFromSurvivor(scenario, survivor);
 
-    assertThat(readChange(scenario, divergenceOffset + 1))
-        .as("the change after a discarded one")
-        .isNull();
+    assertOnlyDivergedPositionIsRefused(scenario, divergence);
   }
 
   @Test
@@ -252,9 +248,6 @@ class LogBehindHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restarted-survivor-accepts-diverged-position",
-      symptom = "the change after a discarded one.*expected: null")
   void onlyReturnedMachineRefusesPositionAfterChangeThatPrecedesHistory() {
     assertOnlyReturnedDiskRefusesPosition(/* keepsWitness= */ true);
   }
@@ -308,25 +301,20 @@ class LogBehindHistoryScenarioTest {
       scenario.await(addClient(scenario).write(Scenario.addStock(1)));
     }
     waitUntilTiered(scenario);
-    long historyEndOffset = listReplicas(scenario).getFirst().getEndOffset();
+    TablePosition history = findEnd(scenario);
 
     recoverFromSurvivor(scenario, survivor);
 
-    assertEpochStart(scenario, historyEndOffset);
+    assertEpochStart(scenario, history.getOffset(0));
+    assertThat(readChange(scenario, history)).isNotNull();
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "paused-survivor-refuses-valid-position",
-      symptom = "the start of the epoch.*to contain only")
   void lateUncommittedChangeOfARunningSurvivorRefusesNoPositionOfHistory() {
     assertPausedSurvivorRefusesNoPosition(/* restarts= */ false);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "paused-survivor-refuses-valid-position",
-      symptom = "the start of the epoch.*to contain only")
   void lateUncommittedChangeOfAPausedSurvivorRefusesNoPositionOfHistory() {
     assertPausedSurvivorRefusesNoPosition(/* restarts= */ true);
   }
@@ -345,27 +333,25 @@ class LogBehindHistoryScenarioTest {
       scenario.await(addClient(scenario).write(Scenario.addStock(1)));
       waitUntilTiered(scenario);
     }
-    int lostEpoch = listReplicas(scenario).getFirst().getEpoch().number();
+    TablePosition tiered = findEnd(scenario);
     scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
-    WriteRecord lost = scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    TablePosition lost = writeDivergedChanges(scenario, 1);
     survivor.cutPower(/* keepsWitness= */ false);
     survivor.replaceDisk(outdatedDisk);
 
     recoverFromSurvivor(scenario, survivor);
     scenario.await(addClient(scenario).write(Scenario.addStock(1)));
 
-    assertThat(readChange(scenario, lost.offset() + 1, lostEpoch))
-        .as("the change after a lost one")
-        .isNull();
-    assertThat(readChange(scenario, lost.offset(), lostEpoch)).isNotNull();
+    assertThat(readChange(scenario, lost)).as("the change after a lost one").isNull();
+    assertThat(readChange(scenario, tiered)).isNotNull();
   }
 
   @Test
   void conflictingBucketStreamsNoChangeThatHistoryLacks() {
     Scenario scenario = createScenario(3);
-    long conflictingOffset = divergeDuringBlobOutage(scenario);
+    Divergence divergence = divergeDuringBlobOutage(scenario);
 
-    assertThat(readChange(scenario, conflictingOffset))
+    assertThat(readChange(scenario, divergence.common()))
         .as("the change that conflicts with history")
         .isNull();
     var finder = new OffsetFinder(getContext(addClient(scenario).getTable()));
@@ -393,7 +379,7 @@ class LogBehindHistoryScenarioTest {
   @Test
   void divergenceSurvivesElectionsDuringTheEpochsStartAndARestart() {
     Scenario scenario = createScenario(3);
-    long discardedOffset = divergeDuringBlobOutage(scenario);
+    Divergence divergence = divergeDuringBlobOutage(scenario);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     acceptLoss(scenario);
     scenario.runMillis(3000);
@@ -407,7 +393,7 @@ class LogBehindHistoryScenarioTest {
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
     scenario.await(addClient(scenario).write(Scenario.addStock(1)));
 
-    assertEpochStart(scenario, discardedOffset);
+    assertOnlyDivergedPositionIsRefused(scenario, divergence);
   }
 
   private static void assertPausedSurvivorRefusesNoPosition(boolean restarts) {
@@ -415,6 +401,7 @@ class LogBehindHistoryScenarioTest {
     SimulatedNode survivor = scenario.awaitLeader();
     RecordingClient client = addClient(scenario);
     scenario.await(client.write(Scenario.addStock(1)));
+    TablePosition beforePause = findEnd(scenario);
     long lastIndex = scenario.getReplica(survivor).getLastIndex();
     scenario.cluster.partitionFromNodes(survivor);
     survivor.getProcess().pause();
@@ -432,6 +419,7 @@ class LogBehindHistoryScenarioTest {
     scenario.cluster.pollUntil(
         "the successor's changes are tiered",
         () -> successor.getChangelog().getTieredOffset() == historyEndOffset);
+    TablePosition history = findEnd(scenario);
     if (restarts) {
       survivor.kill();
     }
@@ -439,6 +427,8 @@ class LogBehindHistoryScenarioTest {
     recoverFromSurvivor(scenario, survivor);
 
     assertEpochStart(scenario, historyEndOffset);
+    assertThat(readChange(scenario, beforePause)).isNotNull();
+    assertThat(readChange(scenario, history)).isNotNull();
   }
 
   /** With {@code keepsWitness}, the backups run on other machines, and the survivor's stays up. */
@@ -448,52 +438,80 @@ class LogBehindHistoryScenarioTest {
     SimulatedNode survivor = scenario.awaitLeader();
     SimulatedNode formerMachine = new SimulatedCluster(new Simulation(2), 1, Map.of()).getNode(1);
     formerMachine.shareWitnessDisk(survivor);
-    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
-    restoreDisksThatPrecedeHistory(scenario, 2);
+    Divergence divergence = restoreDisksThatPrecedeHistory(scenario, 2);
     if (keepsWitness) {
       survivor.shareWitnessDisk(formerMachine);
     }
 
     recoverFromSurvivor(scenario, survivor);
 
-    assertThat(readChange(scenario, divergenceOffset + 1))
-        .as("the change after a discarded one")
-        .isNull();
+    assertOnlyDivergedPositionIsRefused(scenario, divergence);
   }
 
-  /** Returns the offset of a write that history lacks, once the conflict is reported. */
-  private static long divergeDuringBlobOutage(Scenario scenario) {
-    tierWritesAndRestoreDisks(scenario);
+  /** Returns once the conflict is reported. */
+  @CanIgnoreReturnValue
+  private static Divergence divergeDuringBlobOutage(Scenario scenario) {
+    TablePosition common = findEnd(scenario);
+    TablePosition history = tierWritesAndRestoreDisks(scenario);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    WriteRecord write = scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    TablePosition diverged = writeDivergedChanges(scenario, 1);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.waitForStatusText(WARNING);
-    return write.offset();
+    return new Divergence(common, diverged, history);
   }
 
-  /** Returns the first offset at which the log differs, once the conflict is reported. */
-  private static long divergeBeforeLastChangeOfHistory(Scenario scenario, int writeCount) {
-    long divergenceOffset = listReplicas(scenario).getFirst().getEndOffset();
-    restoreDisksThatPrecedeHistory(scenario, writeCount);
+  /** Returns once the conflict is reported. */
+  private static Divergence divergeBeforeLastChangeOfHistory(Scenario scenario, int writeCount) {
+    Divergence divergence = restoreDisksThatPrecedeHistory(scenario, writeCount);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
     scenario.waitForStatusText(WARNING);
-    return divergenceOffset;
+    return divergence;
   }
 
   /** The disks have {@code writeCount} changes that history lacks. The nodes are down. */
-  private static void restoreDisksThatPrecedeHistory(Scenario scenario, int writeCount) {
+  private static Divergence restoreDisksThatPrecedeHistory(Scenario scenario, int writeCount) {
+    TablePosition common = findEnd(scenario);
     scenario.workload.discardClients();
     List<MemoryDisk> backups = copyDisks(scenario.cluster);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
-    for (int count = 0; count < writeCount; count++) {
-      scenario.await(addClient(scenario).write(Scenario.addStock(100)));
-    }
+    TablePosition diverged = writeDivergedChanges(scenario, writeCount);
     List<MemoryDisk> divergedDisks = copyDisks(scenario.cluster);
     restoreDisks(scenario, backups);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    tierWritesAndRestoreDisks(scenario, divergedDisks);
+    return new Divergence(common, diverged, tierWritesAndRestoreDisks(scenario, divergedDisks));
+  }
+
+  /** Returns the position after the first of them. */
+  private static TablePosition writeDivergedChanges(Scenario scenario, int writeCount) {
+    scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    TablePosition first = findEnd(scenario);
+    for (int count = 1; count < writeCount; count++) {
+      scenario.await(addClient(scenario).write(Scenario.addStock(100)));
+    }
+    return first;
+  }
+
+  private static TablePosition findEnd(Scenario scenario) {
+    return scenario.await(
+        new OffsetFinder(getContext(addClient(scenario).getTable())).findEndOffsets(List.of(0)));
+  }
+
+  private static void assertOnlyDivergedPositionIsRefused(
+      Scenario scenario, Divergence divergence) {
+    assertThat(readChange(scenario, divergence.diverged()))
+        .as("the change after a discarded one")
+        .isNull();
+    assertThat(readChange(scenario, divergence.diverged().withTerms(Map.of())))
+        .as("the change after a discarded one, at a position without its term")
+        .isNull();
+    assertThat(readChange(scenario, divergence.common()))
+        .as("the change after the last common one")
+        .isNotNull();
+    assertThat(readChange(scenario, divergence.history()))
+        .as("the change after the end of history")
+        .isNotNull();
   }
 
   /**
@@ -530,14 +548,8 @@ class LogBehindHistoryScenarioTest {
     assertThat(history.epochs().getCommonEndOffset(0, 0)).isEqualTo(expectedOffset);
   }
 
-  private static @Nullable Change readChange(Scenario scenario, long offset) {
-    return readChange(scenario, offset, 0);
-  }
-
-  /** Resumes at {@code offset} of {@code epoch}. Returns null if the stream is refused or waits. */
-  private static @Nullable Change readChange(Scenario scenario, long offset, int epoch) {
-    var position =
-        TablePosition.of(scenario.workload.getTable().uuid(), Map.of(0, offset), Map.of(0, epoch));
+  /** Returns null if the stream is refused or waits. */
+  private static @Nullable Change readChange(Scenario scenario, TablePosition position) {
     var options = StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(position));
     var opening = addClient(scenario).getTable().openStreamAsync(options);
     scenario.runMillis(5000);
@@ -564,22 +576,23 @@ class LogBehindHistoryScenarioTest {
   }
 
   @CanIgnoreReturnValue
-  private static long tierWritesAndRestoreDisks(Scenario scenario) {
+  private static TablePosition tierWritesAndRestoreDisks(Scenario scenario) {
     return tierWritesAndRestoreDisks(scenario, copyDisks(scenario.cluster));
   }
 
   /** Returns the end of history. The nodes are down. */
   @CanIgnoreReturnValue
-  private static long tierWritesAndRestoreDisks(Scenario scenario, List<MemoryDisk> backups) {
+  private static TablePosition tierWritesAndRestoreDisks(
+      Scenario scenario, List<MemoryDisk> backups) {
     // Readers beyond the end of the backups would fail.
     scenario.workload.discardClients();
     for (int count = 0; count < TIERED_WRITE_COUNT; count++) {
       scenario.await(addClient(scenario).write(Scenario.addStock(1)));
     }
     waitUntilTiered(scenario);
-    long endOffset = listReplicas(scenario).getFirst().getEndOffset();
+    TablePosition end = findEnd(scenario);
     restoreDisks(scenario, backups);
-    return endOffset;
+    return end;
   }
 
   private static void restoreDisks(Scenario scenario, List<MemoryDisk> backups) {

@@ -292,7 +292,7 @@ class LostNodeScenarioTest {
     recoverControllerFromJoinedNode(scenario, survivor);
 
     Table table = scenario.workload.addClient(SimulatedCluster.TIMEOUT).getTable();
-    assertThat(Map.copyOf(scenario.await(table.getReaders().findOffsetsAsync("job"))))
+    assertThat(scenario.await(table.getReaders().findOffsetsAsync("job")).getOffsets())
         .isEqualTo(offsets);
     replaceNodesAndVerify(scenario);
   }

@@ -56,8 +56,12 @@ class OpenBugScenarioTest {
 
     long[] tieredOffsets = new BlobChecker(cluster, info).getHead().tiered().offsets();
     TablePosition end = findEndPosition(table);
-    assertThat(tieredOffsets[1]).as("the bucket of another node").isEqualTo(end.get(1));
-    assertThat(tieredOffsets[0]).as("the tiered offset after 5 minutes").isEqualTo(end.get(0));
+    assertThat(tieredOffsets[1])
+        .as("the bucket of another node")
+        .isEqualTo(end.getOffsets().get(1));
+    assertThat(tieredOffsets[0])
+        .as("the tiered offset after 5 minutes")
+        .isEqualTo(end.getOffsets().get(0));
   }
 
   @Test
@@ -114,22 +118,25 @@ class OpenBugScenarioTest {
 
     loseNode(cluster.getNode(3));
 
-    assertThat(Map.copyOf(findEndPosition(table))).isEqualTo(Map.copyOf(position));
+    assertThat(findEndPosition(table).getOffsets()).isEqualTo(position.getOffsets());
     table.writeToEveryBucket();
     readToEnd(table, position);
   }
 
   @Test
-  @ExpectedFailure(bug = "bare-offsets-are-not-checked", symptom = "the refusal of the offsets")
   void copiedPositionIsRefusedOnRecreatedTable() {
-    Map<Integer, Long> offsets = Map.copyOf(findEndPosition(createTable(3)));
+    TimedTable original = createTable(3);
+    TablePosition offsets = TablePosition.ofBareOffsets(findEndPosition(original).getOffsets());
+    readToEnd(original, offsets);
     await(client.client().getAdmin().dropTableAsync("timed"));
     TimedTable recreated = createTable(3);
     recreated.writeToEveryBucket();
 
     assertThat(catchThrowable(() -> readToEnd(recreated, offsets)))
         .as("the refusal of the offsets")
-        .isNotNull();
+        .hasStackTraceContaining("bare offsets may be those of an earlier table");
+    readToEnd(recreated, offsets.bindToTable(recreated.getTable().getInfo()));
+    readToEnd(recreated, TablePosition.parse("0:0"));
   }
 
   @Test
@@ -157,7 +164,7 @@ class OpenBugScenarioTest {
     return await(new OffsetFinder(getContext(table.getTable())).findEndOffsets(TimedTable.BUCKETS));
   }
 
-  private void readToEnd(TimedTable table, Map<Integer, Long> startOffsets) {
+  private void readToEnd(TimedTable table, TablePosition startOffsets) {
     StreamOptions options =
         StreamOptions.DEFAULT
             .withStart(new StreamStart.AtOffsets(startOffsets))

@@ -34,7 +34,7 @@ class ReaderCommitScenarioTest {
     scenario.simulation.runUntil("the commit is sent", Duration.ofSeconds(5), isSent::get);
     scenario.cluster.getNodes().forEach(node -> scenario.network.block(node.getHostName(), host));
     scenario.runMillis(100);
-    assertThat(scenario.await(otherReaders.findOffsetsAsync("job")).get(0)).isZero();
+    assertThat(scenario.await(otherReaders.findOffsetsAsync("job")).getOffsets().get(0)).isZero();
     if (hasLaterCommit) {
       scenario.await(otherReaders.commitOffsetsAsync("job", Map.of(0, 1L)));
     }
@@ -43,7 +43,7 @@ class ReaderCommitScenarioTest {
     scenario.network.heal();
     scenario.cluster.pollUntil("the first commit ends", first::isDone);
 
-    assertThat(scenario.await(otherReaders.findOffsetsAsync("job")).get(0))
+    assertThat(scenario.await(otherReaders.findOffsetsAsync("job")).getOffsets().get(0))
         .isEqualTo(hasLaterCommit ? 1 : 0);
     assertThat(first.isCompletedExceptionally()).isEqualTo(hasLaterCommit);
   }

@@ -19,6 +19,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -49,9 +50,10 @@ class SavedPositionScenarioTest {
     assertReaches(laterTiered, end);
     assertInvalid(lost);
     assertInvalid(laterLost);
-    assertReaches(TablePosition.ofLegacyOffsets(end.getTableUuid(), tiered), end);
-    assertInvalid(TablePosition.ofLegacyOffsets(end.getTableUuid(), laterTiered));
-    assertReaches(Map.copyOf(lost), end);
+    assertReaches(TablePosition.ofBareOffsets(tiered.getOffsets()), end);
+    assertInvalid(TablePosition.ofBareOffsets(laterTiered.getOffsets()));
+    assertInvalid(TablePosition.ofBareOffsets(lost.getOffsets()));
+    assertReaches(TablePosition.of(end.getTableUuid(), lost.getOffsets(), Map.of()), end);
 
     scenario.await(table.getReaders().commitOffsetsAsync("job", lost));
     var committed = new StreamStart.Committed("job", StreamStart.EARLIEST);
@@ -59,7 +61,7 @@ class SavedPositionScenarioTest {
         .hasStackTraceContaining(EPOCH_FAILURE);
     assertThatThrownBy(() -> readStream(startAt(tiered).withEnd(new StreamEnd.AtOffsets(lost))))
         .hasStackTraceContaining(EPOCH_FAILURE);
-    var future = TablePosition.of(end.getTableUuid(), end, Map.of(bucket, 1_000_000));
+    var future = end.withEpochs(Map.of(bucket, 1_000_000));
     assertThatThrownBy(() -> readStream(startAt(future))).hasStackTraceContaining("only in epoch");
   }
 
@@ -104,6 +106,31 @@ class SavedPositionScenarioTest {
     assertReaches(second, end);
   }
 
+  @Test
+  void positionNamesTheTermOfItsLastChangeAcrossElections() {
+    startCluster();
+    List<TablePosition> ends = new ArrayList<>(List.of(writeChanges(3)));
+    try (ChangeStream stream = scenario.await(table.openStreamAsync(startAt(ends.getFirst())))) {
+      for (int count = 0; count < 3; count++) {
+        scenario.makeLeader(scenario.listFollowers().getFirst());
+        ends.add(writeChanges(2));
+      }
+      scenario.runMillis(1000);
+
+      for (TablePosition expected : ends) {
+        while (stream.getPositions().getOffset(bucket) < expected.getOffset(bucket)) {
+          assertThat(stream.nextChange(Duration.ZERO)).isNotNull();
+        }
+        assertThat(stream.getPositions()).isEqualTo(expected);
+      }
+    }
+
+    assertThat(ends).extracting(TablePosition::getTerms).doesNotHaveDuplicates();
+    ends.forEach(start -> assertReaches(start, ends.getLast()));
+    assertInvalid(ends.get(1).withTerms(ends.get(2).getTerms()));
+    assertInvalid(ends.getLast().withTerms(ends.get(2).getTerms()));
+  }
+
   private void startCluster() {
     var cluster =
         new SimulatedCluster(
@@ -146,7 +173,7 @@ class SavedPositionScenarioTest {
     return end;
   }
 
-  private void assertReaches(Map<Integer, Long> start, TablePosition expected) {
+  private void assertReaches(TablePosition start, TablePosition expected) {
     for (boolean prefersHistory : List.of(false, true)) {
       assertThat(
               readStream(
@@ -163,7 +190,7 @@ class SavedPositionScenarioTest {
     }
   }
 
-  private static StreamOptions startAt(Map<Integer, Long> offsets) {
+  private static StreamOptions startAt(TablePosition offsets) {
     return StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(offsets));
   }
 

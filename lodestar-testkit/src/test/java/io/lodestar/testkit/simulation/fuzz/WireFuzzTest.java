@@ -22,7 +22,6 @@ import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,7 +139,7 @@ class WireFuzzTest {
   private void verifyFuzzedTable() {
     cluster.awaitHealthy();
     Map<Integer, Long> endOffsets =
-        new TreeMap<>(await(new OffsetFinder(getContext(table)).findEndOffsets(List.of(0, 1))));
+        await(new OffsetFinder(getContext(table)).findEndOffsets(List.of(0, 1))).getOffsets();
     var reference = HistoryRpcs.TableReference.of(table.getInfo());
     cluster.pollUntil(
         "history holds " + endOffsets,
