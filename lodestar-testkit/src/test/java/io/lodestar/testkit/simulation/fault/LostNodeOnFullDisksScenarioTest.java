@@ -109,8 +109,11 @@ class LostNodeOnFullDisksScenarioTest {
         scenario.otherClient.write(new Operation(Operation.Kind.UPSERT, otherKey, stock, text));
       }
       scenario.runMillis(50);
+      if (leader.getLastIndex() - leader.getCommitIndex() >= uncommittedWriteCount) {
+        // An entry that is merely in flight commits meanwhile, and the writes go on.
+        scenario.runMillis(1000);
+      }
     }
-    scenario.runMillis(1000);
     assertThat(leader.getLastIndex() - leader.getCommitIndex())
         .as("uncommitted entries")
         .isGreaterThanOrEqualTo(uncommittedWriteCount);
