@@ -407,7 +407,8 @@ class HttpApiIT {
                 HttpResponse.BodyHandlers.ofLines())
             .body()) {
       Iterator<JsonNode> lines = body.map(HttpApiIT::parse).iterator();
-      assertThat(lines.next().get("position").asText()).matches("0:1,table:[-0-9a-f]{36},epoch:0");
+      assertThat(lines.next().get("position").asText())
+          .matches("0:1,table:[-0-9a-f]{36},epoch:0,terms:[-\\w]+");
       getJson(post(1, "stream/write", INCREMENT));
       JsonNode line = lines.next();
       while (line.has("position")) {
@@ -426,7 +427,7 @@ class HttpApiIT {
         .extracting(line -> line.get("offset").asInt())
         .containsExactly(1);
     String position = resumed.getLast().get("position").asText();
-    assertThat(position).matches("0:2,table:[-0-9a-f]{36},epoch:0");
+    assertThat(position).matches("0:2,table:[-0-9a-f]{36},epoch:0,terms:[-\\w]+");
     assertThat(send(newRequest(1, "stream/changes?from=" + position)).body()).contains(position);
     for (String follow : List.of("false", "true")) {
       String otherEpoch = position.replace("0:2,", "0:0,").replace("epoch:0", "epoch:3");
