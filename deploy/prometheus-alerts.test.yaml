@@ -9,6 +9,7 @@ tests:
       - {series: 'lodestar_problem{table="stock",kind="under_replicated"}', values: _x21 1x20}
       - {series: lodestar_controller_leader, values: 1x20 0x20}
       - {series: lodestar_nodes_down, values: 0x20 1x20}
+      - {series: 'lodestar_node_slow{node="2"}', values: 0x20 1x20}
       - {series: 'lodestar_problem{table="stock",kind="history_lag"}', values: _x21 1x20}
       - {series: 'lodestar_problem{table="stock",kind="history_damaged"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="blob_store_down"}', values: 0x20 1x20}
@@ -41,6 +42,7 @@ tests:
           - {labels: '{alertname="LodestarBucketsUnderReplicated"}', value: 1}
           - {labels: '{alertname="LodestarControllerUnavailable"}', value: 1}
           - {labels: '{alertname="LodestarNodesDown"}', value: 1}
+          - {labels: '{alertname="LodestarNodeSlow"}', value: 1}
           - {labels: '{alertname="LodestarBlobStoreDown"}', value: 1}
           - {labels: '{alertname="LodestarHistoryLag"}', value: 1}
           - {labels: '{alertname="LodestarHistoryDamaged"}', value: 1}

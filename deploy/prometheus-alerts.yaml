@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes send no heartbeats."
 
+      - alert: LodestarNodeSlow
+        expr: max by (node) (max_over_time(lodestar_node_slow[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} is much slower than the others, and has lost its leaderships."
+
       - alert: LodestarBlobStoreDown
         expr: max(lodestar_problem{kind="blob_store_down"}) > 0
         for: 1m

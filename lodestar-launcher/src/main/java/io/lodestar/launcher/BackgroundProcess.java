@@ -94,6 +94,25 @@ final class BackgroundProcess {
     checkState(runKill(process, signal), "cannot send SIG%s to pid %s", signal, process.pid());
   }
 
+  /** One shell sends all signals, which keeps short periods accurate. It exits with the node. */
+  Runnable pauseRepeatedly(Duration pause, Duration period) {
+    ProcessHandle process =
+        findProcess().orElseThrow(() -> new IllegalStateException(name + " is down"));
+    String script =
+        "while kill -STOP %1$s; do sleep %2$s; kill -CONT %1$s; sleep %3$s; done"
+            .formatted(
+                process.pid(), pause.toMillis() / 1000.0, period.minus(pause).toMillis() / 1000.0);
+    try {
+      Process shell = new ProcessBuilder("sh", "-c", script).start();
+      return () -> {
+        shell.destroyForcibly().onExit().join();
+        runKill(process, "CONT");
+      };
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   String readLogTail() {
     List<String> lines = readText(logFile).lines().toList();
     return String.join(

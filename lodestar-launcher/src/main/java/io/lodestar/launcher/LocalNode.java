@@ -100,6 +100,10 @@ public final class LocalNode {
     process.sendSignal(signal);
   }
 
+  Runnable pauseRepeatedly(Duration pause, Duration period) {
+    return process.pauseRepeatedly(pause, period);
+  }
+
   /** Returns whether the running process has passed {@code phase}. */
   boolean hasReached(StartupPhase phase) {
     return readPhase().filter(current -> current.compareTo(phase) >= 0).isPresent();

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,6 +76,8 @@ public final class ProcessCluster implements AutoCloseable {
         .withSetting(Settings.SHARD_COUNT.name(), "2")
         .withSetting(Settings.WAL_SEGMENT_SIZE.name(), "1MiB")
         .withSetting(Settings.TIERING_INTERVAL.name(), "1s")
+        // Tests share their cores, so their nodes are often really slow.
+        .withSetting(Settings.SLOW_NODE_DELAY.name(), "2s")
         .withJvmOptions(
             List.of(
                 "-Xmx768m",
@@ -195,6 +198,11 @@ public final class ProcessCluster implements AutoCloseable {
 
   public void resumeNode(int nodeId) {
     getNode(nodeId).sendSignal("CONT");
+  }
+
+  /** Freezes a node for {@code pause} in every {@code period}, until the result is run. */
+  public Runnable pauseNodeRepeatedly(int nodeId, Duration pause, Duration period) {
+    return getNode(nodeId).pauseRepeatedly(pause, period);
   }
 
   /** Deletes the data directory of a node that is down. */

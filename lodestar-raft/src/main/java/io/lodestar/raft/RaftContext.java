@@ -50,7 +50,10 @@ public interface RaftContext {
     return false;
   }
 
-  /** Returns false while the disk is slow or nearly full, so that another replica should lead. */
+  /**
+   * Returns false while the node or its disk is slow, or the disk is nearly full. Another replica
+   * should then lead.
+   */
   boolean isDiskHealthy();
 
   /** Returns true while the log's remaining space is needed to compact it. */

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -188,6 +189,10 @@ public final class BenchCluster implements Servers, AutoCloseable {
         cluster.pauseNode(node);
         yield () -> cluster.resumeNode(node);
       }
+      case PAUSE_REPEATEDLY ->
+          cluster.pauseNodeRepeatedly(node, Duration.ofMillis(500), Duration.ofSeconds(3));
+      case THROTTLE ->
+          cluster.pauseNodeRepeatedly(node, Duration.ofMillis(80), Duration.ofMillis(100));
       case PARTITION -> {
         cluster.getProxies().isolateFromNodes(node);
         yield () -> cluster.getProxies().reconnectNode(node);

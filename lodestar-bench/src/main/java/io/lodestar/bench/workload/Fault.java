@@ -31,6 +31,10 @@ public record Fault(
     STOP,
     /** SIGSTOP, then SIGCONT. */
     PAUSE,
+    /** A pause of 0.5 s in every 3 s. */
+    PAUSE_REPEATEDLY,
+    /** A pause of 80 ms in every 100 ms, like a CPU quota of a fifth on a busy node. */
+    THROTTLE,
     /** The node exchanges no bytes with other nodes, but stays reachable for clients. */
     PARTITION,
     /** SIGKILL, then a restart on an empty data directory. */

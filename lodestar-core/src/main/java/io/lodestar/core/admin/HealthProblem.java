@@ -25,6 +25,7 @@ public record HealthProblem(Kind kind, String message, List<String> tables) {
     UNDER_REPLICATED(ClusterHealth.DEGRADED),
     CONTROLLER_UNDER_REPLICATED(ClusterHealth.DEGRADED),
     NODES_DOWN(ClusterHealth.DEGRADED),
+    NODES_SLOW(ClusterHealth.DEGRADED),
     DISK_STALLED(ClusterHealth.DEGRADED),
     DISK_FULL(ClusterHealth.DEGRADED);
 

@@ -6,6 +6,7 @@ import io.lodestar.core.metadata.NodeInfo;
  * One node as the controller sees it.
  *
  * @param live whether the node's heartbeats arrive
+ * @param slow whether its peers find it much slower than the other nodes
  * @param controller whether the node hosts a replica of the controller
  * @param replicaCount bucket replicas placed on the node
  * @param leaderCount buckets that the node reported leading
@@ -16,6 +17,7 @@ public record NodeStatus(
     NodeInfo node,
     NodeState state,
     boolean live,
+    boolean slow,
     boolean controller,
     int replicaCount,
     int leaderCount,

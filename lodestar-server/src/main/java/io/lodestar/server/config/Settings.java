@@ -249,6 +249,13 @@ public final class Settings {
           "50s",
           "The further time over which a restarted node regains its buckets under load, a few at first, while it compiles its code.");
 
+  public static final Setting<Duration> SLOW_NODE_DELAY =
+      define(
+          "balance.slow-node-delay",
+          ofDuration("1ms"),
+          "10ms",
+          "The mean round trip below which this node never finds a peer [slow](operations.md#slow-nodes). Raise it if some nodes are that far from the others.");
+
   // WAL
 
   public static final Setting<Long> WAL_SEGMENT_SIZE =

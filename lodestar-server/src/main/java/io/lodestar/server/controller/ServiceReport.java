@@ -38,7 +38,9 @@ public record ServiceReport(
     /** It is known to have lost the only replica of a bucket. */
     SOLE_REPLICA_LOST,
     /** It leads a bucket whose log is behind history, or differs from it. */
-    LOG_CONFLICTS_WITH_HISTORY
+    LOG_CONFLICTS_WITH_HISTORY,
+    /** The peers of one of its shards find that shard slow. */
+    SLOW
   }
 
   public static final ServiceReport HEALTHY =

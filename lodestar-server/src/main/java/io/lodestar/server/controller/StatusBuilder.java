@@ -129,6 +129,11 @@ public final class StatusBuilder {
     addNodeProblem(problems, Kind.NODES_DOWN, "Down", nodes.stream().filter(node -> !node.live()));
     addNodeProblem(
         problems,
+        Kind.NODES_SLOW,
+        "Much slower than the other nodes, which therefore lead instead",
+        nodes.stream().filter(NodeStatus::slow));
+    addNodeProblem(
+        problems,
         Kind.DISK_FULL,
         "Less than " + MIN_FREE_MEBIBYTES + " MiB of free disk, which can stall writes",
         nodes.stream()
@@ -370,6 +375,7 @@ public final class StatusBuilder {
         node.info(),
         node.state(),
         report != null,
+        report != null && report.service().conditions().contains(Condition.SLOW),
         metadata.controller().isHostedBy(nodeId),
         replicaCounts.get(nodeId),
         leaderCounts.get(nodeId),

@@ -195,6 +195,17 @@ final class NodeMetrics {
         "nodes_down",
         "Members without heartbeats.",
         (double) status.nodes().stream().filter(node -> !node.live()).count());
+    var slowNodes =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "node_slow")
+            .help("1 for each member that its peers find slow.");
+    status
+        .nodes()
+        .forEach(
+            node ->
+                slowNodes.dataPoint(
+                    createPoint(node.slow() ? 1 : 0, "node", String.valueOf(node.node().id()))));
+    metrics.metricSnapshot(slowNodes.build());
   }
 
   void addGauge(String name, String help, double value) {

@@ -60,7 +60,7 @@ final class Member {
             diskConfirmer,
             services.getHistory().getStoreMonitor(),
             controller,
-            controllerLog.wal(),
+            controllerLog,
             agents);
     var localSync = new LocalMetadataSync(node.self().id(), controller, cache);
     var completeNodes = new CompleteNodeClient(node);

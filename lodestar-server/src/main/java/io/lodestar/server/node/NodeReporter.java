@@ -12,21 +12,24 @@ import io.lodestar.server.controller.ServiceReport;
 import io.lodestar.server.controller.ServiceReport.Condition;
 import io.lodestar.server.history.StoreMonitor;
 import io.lodestar.server.replication.Replica;
-import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Collects the state of the shards into one report. Runs on the control loop. */
 final class NodeReporter {
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeReporter.class);
 
   private final NodeContext node;
   private final MetadataCache cache;
   private final DiskConfirmer disk;
   private final StoreMonitor store;
   private final Controller controller;
-  private final Wal controllerWal;
+  private final StorageOpener.ReplicatedLog controllerLog;
   private final List<ShardAgent> agents;
 
   private final CompletableFuture<?> firstMeasurement;
@@ -40,14 +43,14 @@ final class NodeReporter {
       DiskConfirmer disk,
       StoreMonitor store,
       Controller controller,
-      Wal controllerWal,
+      StorageOpener.ReplicatedLog controllerLog,
       List<ShardAgent> agents) {
     this.node = node;
     this.cache = cache;
     this.disk = disk;
     this.store = store;
     this.controller = controller;
-    this.controllerWal = controllerWal;
+    this.controllerLog = controllerLog;
     lastUnblockedNanos = node.controlLoop().getNanoTime();
     this.agents = agents;
     firstMeasurement = measureFreeBytes();
@@ -77,6 +80,9 @@ final class NodeReporter {
 
   private FullReport mergeReports(
       List<ShardAgent.Report> reports, DiskState diskState, long metadataVersion) {
+    updateSlowness(
+        reports.stream()
+            .anyMatch(report -> report.service().conditions().contains(Condition.SLOW)));
     return new FullReport(
         new NodeReport(
             node.self(),
@@ -97,6 +103,24 @@ final class NodeReporter {
                 .map(ShardAgent.Report::service)
                 .reduce(checkNodeServices(), ServiceReport::mergeWith)),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
+  }
+
+  /**
+   * The controller follows the shards' verdict. Its own round trips would also show the leader's
+   * work, which a handover only moves.
+   */
+  private void updateSlowness(boolean isSlow) {
+    if (isSlow == controllerLog.host().isSlow()) {
+      return;
+    }
+    if (isSlow) {
+      LOG.warn(
+          "The peers find node {} slow; handing over leadership. Check its CPU, memory and network",
+          node.self().id());
+    } else {
+      LOG.info("The peers no longer find node {} slow", node.self().id());
+    }
+    controllerLog.host().setSlow(isSlow);
   }
 
   /** Checks the blob store and this node's replica of the controller. */
@@ -122,7 +146,7 @@ final class NodeReporter {
         Map.of(),
         nowNanos - lastUnblockedNanos > ServiceChecker.MAX_RECOVERY_WAIT_NANOS,
         List.of(),
-        ServiceChecker.getOverdueStallMillis(controllerWal.getStallNanos()),
+        ServiceChecker.getOverdueStallMillis(controllerLog.wal().getStallNanos()),
         conditions);
   }
 

@@ -4,13 +4,16 @@ import io.lodestar.storage.wal.SpacePressure;
 import io.lodestar.storage.wal.Wal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides from the WAL's syncs, free space and index stalls whether this shard should lead. A disk
- * is slow only in comparison with those of its peers, since a handover gains nothing otherwise.
+ * is slow only in comparison with those of its peers, since a handover gains nothing otherwise. A
+ * stall of the whole host is left to the {@link SlowPeerDetector}.
  */
 final class DiskMonitor {
   private static final Logger logger = LoggerFactory.getLogger(DiskMonitor.class);
@@ -44,6 +47,12 @@ final class DiskMonitor {
   private final Wal wal;
   private final int stallTicks;
   private final Int2ObjectMap<PeerReport> peerReports = new Int2ObjectOpenHashMap<>();
+
+  /** The syncs that have completed since the last tick. */
+  private final LongList newSyncNanos = new LongArrayList();
+
+  private long latenessNanos;
+  private long previousLatenessNanos;
   private long tickCount;
   private long lastSyncTickCount;
 
@@ -52,14 +61,14 @@ final class DiskMonitor {
   private double squaredSyncNanosSum;
 
   private double cpuRatio;
-  private long slowSyncNanos = Long.MAX_VALUE;
+
   private int syncTicks;
 
   // Since the mean became slow.
   private int slowTicks;
-  private int slowSyncCount;
-
-  private boolean hasSlowSyncInTick;
+  private long slowNanosSum;
+  private long fastNanosSum;
+  private long longestSyncNanos;
   private int penaltyTicks;
   private boolean stalled;
   private boolean isIndexStalled;
@@ -119,13 +128,14 @@ final class DiskMonitor {
     }
   }
 
+  /** Records by how much the next {@link #tick} is late, which shows stalls of the whole host. */
+  void recordTickLateness(long nanos) {
+    previousLatenessNanos = latenessNanos;
+    latenessNanos = nanos;
+  }
+
   void onSyncCompleted(long syncNanos) {
-    syncNanosSum += (double) syncNanos;
-    squaredSyncNanosSum += (double) syncNanos * (double) syncNanos;
-    if (syncNanos > slowSyncNanos) {
-      slowSyncCount++;
-      hasSlowSyncInTick = true;
-    }
+    newSyncNanos.add(syncNanos);
     lastSyncTickCount = tickCount;
     syncTicks = 0;
   }
@@ -156,23 +166,49 @@ final class DiskMonitor {
     return stalled != wasStalled || healthy != wasHealthy;
   }
 
-  /** Returns whether several syncs have been slow, over enough time, and one still is. */
+  /** Returns whether syncs have been slow for enough time, and one still is. */
   private boolean updateSlowness() {
-    slowSyncNanos = computeSlowSyncNanos();
+    long slowSyncNanos = computeSlowSyncNanos();
+    boolean hasNewSlowSync = addNewSyncs(slowSyncNanos);
     if (getSyncNanos() > slowSyncNanos) {
       slowTicks++;
     } else {
       slowTicks = 0;
-      slowSyncCount = 0;
+      slowNanosSum = 0;
+      fastNanosSum = 0;
+      longestSyncNanos = 0;
     }
-    boolean isPendingSyncSlow = getPendingNanos() > slowSyncNanos;
-    boolean isSlow =
-        slowTicks >= SLOW_FRACTION * stallTicks
-            && (isPendingSyncSlow ? slowSyncCount > 0 : hasSlowSyncInTick && slowSyncCount > 1);
-    hasSlowSyncInTick = false;
     syncNanosSum *= DECAY_FACTOR;
     squaredSyncNanosSum *= DECAY_FACTOR;
-    return isSlow;
+    long pendingNanos = getPendingNanos() > slowSyncNanos ? getPendingNanos() : 0;
+    // One spike keeps the mean high for a second, so the other syncs must be mostly slow too.
+    return slowTicks >= SLOW_FRACTION * stallTicks
+        && (hasNewSlowSync || pendingNanos > 0)
+        && slowNanosSum + pendingNanos - Math.max(longestSyncNanos, pendingNanos) > fastNanosSum;
+  }
+
+  /** Skips the syncs that a stall of the host explains, and returns whether another was slow. */
+  private boolean addNewSyncs(long slowSyncNanos) {
+    // After a stall, the sync may complete before or after the late tick.
+    long explainedNanos = SLOWDOWN_FACTOR * Math.max(latenessNanos, previousLatenessNanos);
+    boolean hasSlowSync = false;
+    for (int index = 0; index < newSyncNanos.size(); index++) {
+      long syncNanos = newSyncNanos.getLong(index);
+      if (syncNanos > MIN_SLOW_SYNC_NANOS && syncNanos <= explainedNanos) {
+        continue;
+      }
+      syncNanosSum += (double) syncNanos;
+      squaredSyncNanosSum += (double) syncNanos * (double) syncNanos;
+      if (syncNanos > slowSyncNanos) {
+        hasSlowSync = true;
+        slowNanosSum += syncNanos;
+        longestSyncNanos = Math.max(longestSyncNanos, syncNanos);
+      } else {
+        fastNanosSum += syncNanos;
+      }
+    }
+    newSyncNanos.clear();
+    return hasSlowSync;
   }
 
   private long getPendingNanos() {

@@ -30,6 +30,7 @@ final class InboundLink {
   private final List<byte[]> fragments = new ArrayList<>(0);
   private @Nullable MessageSender replies;
   private long messageFrameCount;
+  private SlowPeerDetector.Vote vote = SlowPeerDetector.Vote.NONE;
   private int silentTicks;
   private boolean closed;
 
@@ -41,6 +42,10 @@ final class InboundLink {
 
   int getNodeId() {
     return nodeId;
+  }
+
+  SlowPeerDetector.Vote getVote() {
+    return vote;
   }
 
   boolean isClosed() {
@@ -156,6 +161,7 @@ final class InboundLink {
     reply.writeVarLong(replies == null ? 0 : replies.getSentFrameCount());
     reply.writeByte(canAcknowledge() ? 1 : 0);
     listener.onSyncTimeReported(nodeId, in.readVarLong());
+    vote = SlowPeerDetector.Vote.decode(in.readByte());
     for (int remaining = in.readCount(); remaining > 0; remaining--) {
       long groupId = in.readVarLong();
       long term = in.readVarLong();

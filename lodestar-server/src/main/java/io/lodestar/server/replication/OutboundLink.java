@@ -51,6 +51,8 @@ final class OutboundLink implements ConnectionListener {
   private final ByteReader reader = new ByteReader();
   private final ArrayDeque<Round> unansweredRounds = new ArrayDeque<>();
   private final LatencyEstimate roundTrip = new LatencyEstimate();
+  private final LinkDelay delay;
+  private final SpeedVote vote = new SpeedVote();
 
   // Each maps a group id to a term. A change to term 0 withdraws an announcement.
   private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
@@ -90,6 +92,19 @@ final class OutboundLink implements ConnectionListener {
     this.options = options;
     this.node = node;
     this.endpoint = endpoint;
+    delay = new LinkDelay(peers.getNanoTime());
+  }
+
+  int getNodeId() {
+    return node.id();
+  }
+
+  LinkDelay getDelay() {
+    return delay;
+  }
+
+  SpeedVote getVote() {
+    return vote;
   }
 
   boolean isReachable() {
@@ -222,6 +237,10 @@ final class OutboundLink implements ConnectionListener {
       if (reachable && !ledGroups.isEmpty()) {
         peers.getTimeout().recordTimeout(node.id());
       }
+      if (reachable && !unansweredRounds.isEmpty()) {
+        long nowNanos = peers.getNanoTime();
+        delay.addSample(nowNanos, nowNanos - unansweredRounds.getFirst().startNanos());
+      }
       fail("it does not answer heartbeats");
     } else if (++ticksSinceHeartbeat >= options.retryTicks()) {
       sendHeartbeat();
@@ -264,8 +283,10 @@ final class OutboundLink implements ConnectionListener {
     if (answered == null) {
       throw new MalformedDataException("a reply to round=" + round + " answers no heartbeat");
     }
+    long nowNanos = peers.getNanoTime();
+    delay.addSample(nowNanos, nowNanos - answered.startNanos());
     if (unansweredRounds.isEmpty()) {
-      roundTrip.addSample(peers.getNanoTime() - answered.startNanos());
+      roundTrip.addSample(nowNanos - answered.startNanos());
     }
     ticksSinceAnswer = 0;
     if (!readDeliveryReport(answered)) {
@@ -375,6 +396,7 @@ final class OutboundLink implements ConnectionListener {
     heartbeatFrame.writeByte(FrameType.PEER_HEARTBEAT);
     heartbeatFrame.writeVarLong(peers.startRound());
     heartbeatFrame.writeVarLong(peers.getListener().getSyncNanos());
+    heartbeatFrame.writeByte(vote.getVote().code);
     unansweredRounds.add(
         new Round(
             peers.getNanoTime(),

@@ -215,6 +215,12 @@ final class Peers {
     updateRoundTrip();
   }
 
+  /** Votes on the peers' speed, and returns whether they find this shard slow. */
+  boolean exchangeVotes(long minDelayNanos) {
+    SlowPeerDetector.updateVotes(outboundLinks, minDelayNanos);
+    return SlowPeerDetector.isVotedSlow(inboundLinks.values());
+  }
+
   void close() {
     flushMessages();
     closed = true;

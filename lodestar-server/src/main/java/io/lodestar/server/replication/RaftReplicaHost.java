@@ -43,6 +43,9 @@ public final class RaftReplicaHost implements ReplicaHost {
   /** How many election timeouts a graceful stop waits for its handovers. */
   private static final int HANDOVER_TIMEOUTS = 3;
 
+  /** A shard with more replicas has enough links for its votes through the groups that it leads. */
+  private static final int OBSERVED_GROUP_COUNT = 4;
+
   private final EventLoop loop;
   private final Wal wal;
   private final int nodeId;
@@ -79,6 +82,8 @@ public final class RaftReplicaHost implements ReplicaHost {
   private boolean stopping;
   private int stoppingTicks;
   private boolean placementsCurrent;
+  private long tickDueNanos;
+  private boolean slow;
   private boolean closed;
 
   /**
@@ -121,6 +126,7 @@ public final class RaftReplicaHost implements ReplicaHost {
             this::requestFlush,
             this::scheduleFlush);
     flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);
+    tickDueNanos = loop.getNanoTime() + options.tickNanos();
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
   }
 
@@ -162,6 +168,40 @@ public final class RaftReplicaHost implements ReplicaHost {
   @Override
   public void monitorIndex(ShardIndex index) {
     this.index = index;
+  }
+
+  @Override
+  public void detectSlowPeers(long minDelayNanos) {
+    if (closed) {
+      return;
+    }
+    // Followers of one leader need links to each other, to compare it with.
+    replicas.values().stream().limit(OBSERVED_GROUP_COUNT).forEach(this::keepVoterLinksOpen);
+    setSlow(peers.exchangeVotes(minDelayNanos));
+    loop.schedule(
+        SlowPeerDetector.WINDOW_TICKS * options.tickNanos(), () -> detectSlowPeers(minDelayNanos));
+  }
+
+  private void keepVoterLinksOpen(HostedReplica replica) {
+    for (int voterId : replica.getCommittedConfiguration().voters()) {
+      OutboundLink link = voterId == nodeId ? null : peers.getLink(voterId, replica.getGroupId());
+      if (link != null) {
+        var _ = link.isConnected();
+      }
+    }
+  }
+
+  @Override
+  public boolean isSlow() {
+    return slow;
+  }
+
+  @Override
+  public void setSlow(boolean isSlow) {
+    if (slow != isSlow) {
+      slow = isSlow;
+      replicas.values().forEach(HostedReplica::wake);
+    }
   }
 
   @Override
@@ -398,6 +438,9 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   private void tick() {
+    long nowNanos = loop.getNanoTime();
+    disk.recordTickLateness(nowNanos - tickDueNanos);
+    tickDueNanos = nowNanos + options.tickNanos();
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
     peers.tick();
     disk.recordCpuRatio((double) cpuDemandNanos.getAsLong() / (double) options.tickNanos());

@@ -135,7 +135,7 @@ final class ReplicaContext implements RaftContext {
 
   @Override
   public boolean isDiskHealthy() {
-    return host.getDisk().isHealthy();
+    return host.getDisk().isHealthy() && !host.isSlow();
   }
 
   @Override

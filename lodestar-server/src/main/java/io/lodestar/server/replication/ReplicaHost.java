@@ -45,6 +45,15 @@ public interface ReplicaHost {
   /** Advances the stall clock of {@code index} at each tick, and hands over while it stalls. */
   void monitorIndex(ShardIndex index);
 
+  /** Makes this shard judge its peers' speed. No round trip below {@code minDelayNanos} is slow. */
+  void detectSlowPeers(long minDelayNanos);
+
+  /** Returns whether this host leads only what no other replica can, because it is slow. */
+  boolean isSlow();
+
+  /** Sets {@link #isSlow} on a host that does not {@link #detectSlowPeers}. */
+  void setSlow(boolean isSlow);
+
   /** Returns the listener for an inbound connection whose first frame is {@code PEER_HELLO}. */
   ConnectionListener acceptPeer(Connection connection);
 

@@ -22,7 +22,7 @@ function renderNodes(cluster, activity) {
       member.node.id,
       member.node.address,
       member.node.rack || "–",
-      member.live ? member.state.toLowerCase() : "down",
+      member.live ? member.state.toLowerCase() + (member.slow ? ", slow" : "") : "down",
       member.node.id === cluster.controllerLeaderId ? "leader" : member.controller ? "replica" : "–",
       member.replicaCount,
       member.leaderCount,

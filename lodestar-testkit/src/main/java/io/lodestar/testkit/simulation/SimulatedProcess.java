@@ -3,12 +3,14 @@ package io.lodestar.testkit.simulation;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -81,6 +83,18 @@ public final class SimulatedProcess implements Environment {
     paused = false;
     simulation.requeueEvents(pausedEvents);
     pausedEvents.clear();
+  }
+
+  /**
+   * Freezes the process for {@code pause} in every {@code period} while {@code isActive} holds, as
+   * a CPU quota or an overloaded hypervisor does.
+   */
+  public void pauseRepeatedly(Duration pause, Duration period, BooleanSupplier isActive) {
+    if (running && isActive.getAsBoolean()) {
+      pause();
+      simulation.schedule(pause, this::resume);
+      simulation.schedule(period, () -> pauseRepeatedly(pause, period, isActive));
+    }
   }
 
   @Override
