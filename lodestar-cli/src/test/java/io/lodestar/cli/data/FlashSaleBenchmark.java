@@ -32,9 +32,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Sells one item with idempotency keys, on one bucket of three local nodes with default settings.
- * Some writes repeat a recent key and must get its result, and the stock must show each key once.
- * It is not part of the test suite; docs/performance.md has its command.
+ * Sells one item with idempotency keys, on one bucket of three local nodes. Some writes repeat a
+ * recent key and must get its result, and the stock must show each key once. It is not part of the
+ * test suite; docs/performance.md has its command.
  */
 class FlashSaleBenchmark {
   private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 25_000);
@@ -74,7 +74,9 @@ class FlashSaleBenchmark {
     ClusterSpec spec =
         ClusterSpec.ofNodes(3)
             .withJvmOptions(List.of("-Xms" + HEAP_SIZE, "-Xmx" + HEAP_SIZE))
-            .withSetting("shards.pinned", "false");
+            .withSetting("shards.pinned", "false")
+            .withSetting("shards", "2")
+            .withSetting("wal.retained-size", "256MiB");
     try (ProcessCluster cluster = ProcessCluster.start(directory, spec);
         Lodestar client = Lodestar.connectToCluster(cluster.getServers())) {
       Table table =
