@@ -16,6 +16,7 @@ import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.WriteListener;
 import io.lodestar.bench.workload.WorkloadTable;
 import io.lodestar.bench.workload.WorkloadTable.Operation;
+import io.lodestar.core.trace.RequestTrace;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +39,9 @@ final class LoadClient {
       RunContext.Table table, StoreTable store, RowGenerator rows, WeightedChoice operations) {}
 
   private static final int GROUP_SIZE = 50;
+
+  /** One request in this many is traced. */
+  private static final int TRACE_INTERVAL = 64;
 
   private final RunContext context;
   private final int[] targetIndexes = new int[GROUP_SIZE];
@@ -173,6 +177,10 @@ final class LoadClient {
     target.store().lookupRow(target.rows().generateKey(keyId), request);
   }
 
+  private void recordTrace(String name, RequestTrace trace, long scheduledNanos) {
+    context.metrics().recordTrace(name, trace, context.clock().getNanos() - scheduledNanos);
+  }
+
   private long measureLatencyMicros(long scheduledNanos) {
     long latencyMicros = Math.max(0, (context.clock().getNanos() - scheduledNanos) / 1000);
     context.metrics().getRequestTimeline().recordLatency(scheduledNanos, latencyMicros);
@@ -184,6 +192,7 @@ final class LoadClient {
     private final long keyId;
     private final long knownOffset;
     private final long digest;
+    private final boolean isTraced = random.nextInt(TRACE_INTERVAL) == 0;
     private final long scheduledNanos;
 
     WriteRequest(
@@ -193,6 +202,16 @@ final class LoadClient {
       this.knownOffset = knownOffset;
       this.digest = digest;
       this.scheduledNanos = scheduledNanos;
+    }
+
+    @Override
+    public boolean isTraced() {
+      return isTraced;
+    }
+
+    @Override
+    public void onTrace(RequestTrace trace) {
+      recordTrace(Metrics.WRITE_LATENCY, trace, scheduledNanos);
     }
 
     @Override
@@ -243,6 +262,7 @@ final class LoadClient {
     private final TableChecker checker;
     private final long keyId;
     private final long streamState;
+    private final boolean isTraced = random.nextInt(TRACE_INTERVAL) == 0;
     private final long knownOffset;
     private final long scheduledNanos;
 
@@ -252,6 +272,16 @@ final class LoadClient {
       this.scheduledNanos = scheduledNanos;
       streamState = checker.getStreamState(keyId);
       knownOffset = checker.getKnownOffset(keyId);
+    }
+
+    @Override
+    public boolean isTraced() {
+      return isTraced;
+    }
+
+    @Override
+    public void onTrace(RequestTrace trace) {
+      recordTrace(Metrics.LOOKUP_LATENCY, trace, scheduledNanos);
     }
 
     @Override

@@ -58,6 +58,7 @@ public final class LocalWorker implements Worker {
         busy,
         threads.getFailure(),
         metrics.takeHistograms(),
+        metrics.takeStages(),
         metrics.takeCounters(),
         metrics.takeErrors(),
         cpuUse.processRatio(),

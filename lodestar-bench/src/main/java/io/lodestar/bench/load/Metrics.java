@@ -1,5 +1,6 @@
 package io.lodestar.bench.load;
 
+import io.lodestar.core.trace.RequestTrace;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,8 @@ public final class Metrics {
   private final BlockingQueue<String> errors = new ArrayBlockingQueue<>(MAX_ERRORS_PER_SAMPLE);
   private final LatencyTimeline requestTimeline;
   private final LatencyTimeline deliveryTimeline;
+
+  private Map<String, StageHistogram> stages = new HashMap<>();
 
   Metrics(Duration loadDuration) {
     requestTimeline = new LatencyTimeline(loadDuration);
@@ -104,6 +107,16 @@ public final class Metrics {
           encoded.put(name, Arrays.copyOf(buffer.array(), length));
         });
     return encoded;
+  }
+
+  synchronized void recordTrace(String name, RequestTrace trace, long latencyNanos) {
+    stages.computeIfAbsent(name, _ -> StageHistogram.createEmpty()).addTrace(trace, latencyNanos);
+  }
+
+  synchronized Map<String, StageHistogram> takeStages() {
+    Map<String, StageHistogram> taken = stages;
+    stages = new HashMap<>();
+    return taken;
   }
 
   Map<String, Long> takeCounters() {

@@ -1,6 +1,7 @@
 package io.lodestar.bench.load;
 
 import com.google.common.base.Throwables;
+import io.lodestar.core.usage.CoreTimes;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;

@@ -7,18 +7,27 @@ import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.TableDefinition;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.internal.ClientInternals;
+import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.units.Units;
+import io.lodestar.core.usage.NodeUsage;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Drives Lodestar through its public client. The clients of a thread share its event loop. */
 public final class LodestarAdapter implements StoreAdapter {
@@ -100,7 +109,40 @@ public final class LodestarAdapter implements StoreAdapter {
     }
   }
 
-  private record Client(Lodestar client) implements StoreClient {
+  private static final class Client implements StoreClient {
+    private static final long USAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Lodestar client;
+
+    /** Fetched once, because the status of a large cluster is expensive. */
+    private List<NodeStatus> nodes = List.of();
+
+    Client(Lodestar client) {
+      this.client = client;
+    }
+
+    @Override
+    public Map<Integer, NodeUsage> fetchNodeUsages() {
+      try {
+        nodes = nodes.isEmpty() ? client.getAdmin().getClusterStatus().nodes() : nodes;
+      } catch (LodestarException e) {
+        // The caller may not monitor the cluster, or a fault has begun.
+        return Map.of();
+      }
+      RpcClient rpc = ClientInternals.getContext(client).getRpc();
+      Map<Integer, NodeUsage> usages = new ConcurrentHashMap<>();
+      nodes.stream()
+          .map(NodeStatus::node)
+          .map(
+              node ->
+                  rpc.call(node.address(), NodeUsage.GET_USAGE, Empty.INSTANCE, USAGE_TIMEOUT_NANOS)
+                      .thenAccept(usage -> usages.put(node.id(), usage))
+                      .exceptionally(_ -> null))
+          .toList()
+          .forEach(CompletableFuture::join);
+      return usages;
+    }
+
     @Override
     public void createTable(TableDefinition table) {
       List<Column> columns = new ArrayList<>();

@@ -3,6 +3,8 @@ package io.lodestar.bench.report;
 import com.google.common.collect.Maps;
 import io.lodestar.bench.load.Metrics;
 import io.lodestar.bench.load.Sample;
+import io.lodestar.bench.load.StageHistogram;
+import io.lodestar.core.usage.NodeUsage;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,6 +27,8 @@ public final class Measurements {
   private final Map<String, Long> counters = new TreeMap<>();
   private final Map<ServerCounter, Long> serverCounts = new EnumMap<>(ServerCounter.class);
   private final Map<String, Double> coreSetCpuSeconds = new TreeMap<>();
+  private final Map<String, StageHistogram> stages = new TreeMap<>();
+  private final Map<Integer, NodeUsage> nodeUsages = new TreeMap<>();
   private double seconds;
   private double stolenSeconds;
   private double processCpuSeconds;
@@ -59,9 +63,14 @@ public final class Measurements {
     increments.forEach((counter, increment) -> serverCounts.merge(counter, increment, Long::sum));
   }
 
+  public void addNodeUsages(Map<Integer, NodeUsage> increments) {
+    increments.forEach((node, usage) -> nodeUsages.merge(node, usage, NodeUsage::add));
+  }
+
   /** Adds latencies without throughput, for requests that complete after the period. */
   public void addLatencies(List<Sample> samples) {
     for (Sample sample : samples) {
+      addStages(sample.stages());
       sample
           .histograms()
           .forEach(
@@ -86,6 +95,8 @@ public final class Measurements {
     other.coreSetCpuSeconds.forEach(
         (name, cpuSeconds) -> coreSetCpuSeconds.merge(name, cpuSeconds, Double::sum));
     addServerCounts(other.serverCounts);
+    addStages(other.stages);
+    addNodeUsages(other.nodeUsages);
     stolenSeconds += other.stolenSeconds;
     seconds += other.seconds;
     processCpuSeconds += other.processCpuSeconds;
@@ -187,6 +198,23 @@ public final class Measurements {
 
   Map<String, Long> getCounters() {
     return counters;
+  }
+
+  /** Returns the stages of the traced requests, by their kind. */
+  Map<String, StageHistogram> getStages() {
+    return stages;
+  }
+
+  Map<Integer, NodeUsage> getNodeUsages() {
+    return nodeUsages;
+  }
+
+  private void addStages(Map<String, StageHistogram> addends) {
+    addends.forEach(
+        (kind, histogram) ->
+            stages
+                .computeIfAbsent(kind, _ -> StageHistogram.createEmpty())
+                .addHistogram(histogram));
   }
 
   private Histogram getHistogram(String name) {

@@ -66,6 +66,8 @@ public final class Report {
     putMeasurements(root, total);
     putDetails(total);
     putServerCounts(root, total);
+    TimeBreakdown.putStages(root, total);
+    TimeBreakdown.putUsage(root, total);
     putCountedIntervals();
     putServerMemory();
     root.put("max_stall_ms", findStallMillis(0, Double.MAX_VALUE));
@@ -88,6 +90,7 @@ public final class Report {
       ObjectNode object = intervals.addObject().put("counted", limits.isCounted(interval));
       putMeasurements(object, interval);
       putServerCounts(object, interval);
+      TimeBreakdown.putStages(object, interval);
     }
     ArrayNode windows = root.putArray("windows");
     for (Window window : run.windows()) {
@@ -103,6 +106,7 @@ public final class Report {
     for (TimelinePoint point : run.timeline()) {
       ObjectNode object = timeline.addObject().put("second", point.second());
       putMeasurements(object, point.measurements());
+      TimeBreakdown.putStages(object, point.measurements());
       object.put("used_disk_bytes", point.usedDiskBytes());
       object.set("servers", MAPPER.valueToTree(point.servers()));
     }
@@ -162,6 +166,11 @@ public final class Report {
       lines.add("the run failed: " + run.failure());
     }
     return lines;
+  }
+
+  /** Returns the lines of tables that show where the time of requests and nodes went. */
+  public List<String> formatTimeTables() {
+    return TimeBreakdown.formatTables(root);
   }
 
   public ObjectNode toJson() {
@@ -341,7 +350,7 @@ public final class Report {
     return (int) ((second * 1e9 + run.workload().warmup().toNanos()) / LatencyTimeline.STEP_NANOS);
   }
 
-  private static double round(double value) {
+  static double round(double value) {
     return Math.round(value * 100) / 100.0;
   }
 }

@@ -97,6 +97,7 @@ public final class Coordinator {
         tables.forEach(table -> client.createTable(table.getDefinition()));
         report =
             runPhases(
+                client,
                 tables.stream().map(table -> client.openTable(table.getDefinition())).toList());
       }
       // The tables of an incorrect run stay, for inspection.
@@ -107,7 +108,8 @@ public final class Coordinator {
     }
   }
 
-  private Report runPhases(List<StoreTable> stores) throws InterruptedException {
+  private Report runPhases(StoreClient client, List<StoreTable> stores)
+      throws InterruptedException {
     workers.prepareWorkers(
         clock,
         (index, originNanos) ->
@@ -125,7 +127,7 @@ public final class Coordinator {
     List<Worker.Results> results = List.of();
     try (faults) {
       preloadTables(stores);
-      runLoad(stores, faults);
+      runLoad(client, stores, faults);
       runFinalChecks(stores);
     } catch (RuntimeException e) {
       failure = describeFailure(e);
@@ -199,7 +201,8 @@ public final class Coordinator {
     return excess;
   }
 
-  private void runLoad(List<StoreTable> stores, FaultSchedule faults) throws InterruptedException {
+  private void runLoad(StoreClient client, List<StoreTable> stores, FaultSchedule faults)
+      throws InterruptedException {
     workers.takeCheckpoints(_ -> true);
     long startNanos = clock.getNanos() + LOAD_START_DELAY.toNanos();
     long zeroNanos = startNanos + workload.warmup().toNanos();
@@ -212,7 +215,7 @@ public final class Coordinator {
       if (checked) {
         historyLag.start();
       }
-      observer.observeLoad(zeroNanos, historyLag);
+      observer.observeLoad(zeroNanos, historyLag, client);
     }
     faults.waitForFaults();
     waitForPhase(observer::addLateResults, () -> "waiting for the last requests");

@@ -1,6 +1,5 @@
 package io.lodestar.bench.run;
 
-import io.lodestar.bench.load.CoreTimes;
 import io.lodestar.bench.load.Metrics;
 import io.lodestar.bench.load.RunClock;
 import io.lodestar.bench.load.Sample;
@@ -9,7 +8,10 @@ import io.lodestar.bench.report.RunRecord.ServerUsage;
 import io.lodestar.bench.report.RunRecord.TimelinePoint;
 import io.lodestar.bench.report.RunRecord.Window;
 import io.lodestar.bench.report.ServerCounter;
+import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.workload.Workload;
+import io.lodestar.core.usage.CoreTimes;
+import io.lodestar.core.usage.NodeUsage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,9 @@ import java.util.function.Consumer;
 /** Samples workers and servers once a second during the load, and prints the progress. */
 final class LoadObserver {
   private static final int SECONDS_PER_POINT = 5;
+
+  private record UsageReading(
+      Measurements interval, CompletableFuture<Map<Integer, NodeUsage>> increments) {}
 
   private record CounterReading(
       Measurements interval, CompletableFuture<Map<ServerCounter, Long>> increments) {}
@@ -34,6 +39,7 @@ final class LoadObserver {
   private final List<Measurements> intervals = new ArrayList<>();
   private final List<Window> windows = new ArrayList<>();
   private final List<CounterReading> counterReadings = new ArrayList<>();
+  private final List<UsageReading> usageReadings = new ArrayList<>();
   private final List<TimelinePoint> timeline = new ArrayList<>();
 
   LoadObserver(
@@ -50,16 +56,21 @@ final class LoadObserver {
   }
 
   /** Returns at the end of the measurement, which begins at {@code zeroNanos}. */
-  void observeLoad(long zeroNanos, HistoryLagMonitor historyLag) throws InterruptedException {
-    try (var counters = new ServerCounters(servers)) {
-      observeSeconds(zeroNanos, historyLag, counters);
+  void observeLoad(long zeroNanos, HistoryLagMonitor historyLag, StoreClient client)
+      throws InterruptedException {
+    try (var counters = new ServerCounters(servers);
+        var usages = new NodeUsageReader(client)) {
+      observeSeconds(zeroNanos, historyLag, counters, usages);
     } finally {
       counterReadings.forEach(
           reading -> reading.interval().addServerCounts(reading.increments().join()));
+      usageReadings.forEach(
+          reading -> reading.interval().addNodeUsages(reading.increments().join()));
     }
   }
 
-  private void observeSeconds(long zeroNanos, HistoryLagMonitor historyLag, ServerCounters counters)
+  private void observeSeconds(
+      long zeroNanos, HistoryLagMonitor historyLag, ServerCounters counters, NodeUsageReader usages)
       throws InterruptedException {
     long warmupSeconds = workload.warmup().toSeconds();
     long endSecond = workload.duration().toSeconds();
@@ -68,6 +79,7 @@ final class LoadObserver {
     clock.sleepUntil(previousNanos);
     serverMonitor.measureUsage(servers.getProcessIds());
     var unused = counters.readIncrements();
+    var unusedUsages = usages.readIncrements();
     CoreTimes coreTimes = CoreTimes.readTimes();
     Measurements point = new Measurements();
     for (long second = 1 - warmupSeconds; second <= endSecond; second++) {
@@ -92,7 +104,9 @@ final class LoadObserver {
       boolean endsPoint = second % SECONDS_PER_POINT == 0 || second == endSecond;
       if (endsPoint || (second > 0 && second % workload.interval().toSeconds() == 0)) {
         var increments = counters.readIncrements();
+        var usageIncrements = usages.readIncrements();
         if (second > 0) {
+          usageReadings.add(new UsageReading(intervals.getLast(), usageIncrements));
           counterReadings.add(new CounterReading(intervals.getLast(), increments));
         }
       }

@@ -1,5 +1,8 @@
 package io.lodestar.bench.store;
 
+import io.lodestar.core.usage.NodeUsage;
+import java.util.Map;
+
 /** A client of a store, with connections of its own. */
 public interface StoreClient extends AutoCloseable {
   /** Creates the table and returns when it accepts writes. */
@@ -8,6 +11,11 @@ public interface StoreClient extends AutoCloseable {
   void dropTable(TableDefinition table);
 
   StoreTable openTable(TableDefinition table);
+
+  /** Returns, by node, the totals of those that answer. Blocks, and does not throw. */
+  default Map<Integer, NodeUsage> fetchNodeUsages() {
+    return Map.of();
+  }
 
   @Override
   void close();

@@ -1,7 +1,7 @@
 package io.lodestar.bench.store;
 
 /** Receives the outcome of one write, exactly once, on any thread. */
-public interface WriteListener {
+public interface WriteListener extends RequestListener {
   /** The write is durable. A store without versions passes -1 for both arguments. */
   void onApplied(int bucket, long offset);
 

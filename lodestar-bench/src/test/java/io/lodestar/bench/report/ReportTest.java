@@ -161,6 +161,7 @@ class ReportTest {
             /* busy= */ true,
             null,
             Map.of(Metrics.WRITE_LATENCY, encoded.array()),
+            Map.of(),
             Map.of(Metrics.APPLIED_WRITES, 1200L),
             List.of(),
             0.79,

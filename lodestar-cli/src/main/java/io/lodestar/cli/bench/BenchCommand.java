@@ -181,6 +181,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (reportPath != null) {
       Files.writeString(reportPath, json.toPrettyString() + "\n");
     }
+    report.formatTimeTables().forEach(this::printProgress);
     report.listFindings().forEach(this::printProgress);
     try (ResultPrinter printer = output.openPrinter(SUMMARY_FIELDS)) {
       var mapper = new ObjectMapper();

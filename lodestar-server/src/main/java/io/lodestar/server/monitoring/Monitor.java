@@ -61,7 +61,8 @@ public final class Monitor {
       List<ShardSampler> samplers) {}
 
   /** Serves the liveness check at once, since a node may take long to start. */
-  public Monitor(HttpEndpoint http) {
+  public Monitor(HttpEndpoint http, UsageService usage) {
+    registry.register(usage);
     this.http = http;
     http.addAnonymousHandler(HttpEndpoint.HEALTH_PATH, this::sendHealth);
     http.addAnonymousHandler("/ready", this::sendReadiness);

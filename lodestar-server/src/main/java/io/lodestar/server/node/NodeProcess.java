@@ -11,6 +11,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.monitoring.Monitor;
+import io.lodestar.server.monitoring.UsageService;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.FileDeleter;
 import io.lodestar.storage.disk.LocalDisk;
@@ -42,6 +43,7 @@ final class NodeProcess implements NodeListener {
   private final NettyEnvironment environment;
   private final @Nullable HttpEndpoint http;
   private final @Nullable Monitor monitor;
+  private final UsageService usage = new UsageService(CpuAffinity.readAllowedCores());
   private final Node node;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile boolean stopping;
@@ -57,7 +59,7 @@ final class NodeProcess implements NodeListener {
     var diskScheduler = new DiskScheduler(prioritized, new LocalDisk());
     BlobStore blobs = openBlobStore(config, diskScheduler.getDeleter());
     http = openHttp(config, transport);
-    monitor = http == null ? null : new Monitor(http);
+    monitor = http == null ? null : new Monitor(http, usage);
     node =
         new Node(
             config,
@@ -87,6 +89,7 @@ final class NodeProcess implements NodeListener {
 
   @Override
   public void onStarted() {
+    usage.registerRpc(node.findContext().orElseThrow());
     if (http != null && monitor != null) {
       monitor.attachNode(
           node.findContext().orElseThrow(),

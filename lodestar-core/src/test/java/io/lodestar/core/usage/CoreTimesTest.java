@@ -1,4 +1,4 @@
-package io.lodestar.bench.load;
+package io.lodestar.core.usage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;

@@ -1,0 +1,2 @@
+/** The stages in which a request spends its time. */
+package io.lodestar.core.trace;
