@@ -29,6 +29,9 @@ final class CachedBucketIndex implements BucketIndex {
   private static final CancellationException EXPIRY =
       new CancellationException("the read has expired");
 
+  /** The fixed cost of a flush and a merge, in rows that a scan skips in the same time. */
+  private static final long MIN_SKIPPED_ROW_COUNT = 100_000;
+
   private static final ReadCallback IGNORING_CALLBACK =
       new ReadCallback() {
         @Override
@@ -58,6 +61,12 @@ final class CachedBucketIndex implements BucketIndex {
   private DirtyRows.@Nullable Snapshot flushingRows;
 
   private boolean isStateChanged;
+
+  /** The tombstones that scans have skipped since the last request for a merge of all runs. */
+  private long skippedRowCount;
+
+  private boolean mergesAfterNextFlush;
+  private boolean mergesAfterRunningFlush;
 
   /** A disk read that overlaps an increment may have missed a row that was evicted since. */
   private long flushCount;
@@ -340,6 +349,20 @@ final class CachedBucketIndex implements BucketIndex {
     discardRows(null);
   }
 
+  /**
+   * Drops the tombstones once scans have spent as much on them as a flush and a merge of all runs
+   * cost, which at most doubles that work. See journal/tombstones.md.
+   */
+  void recordSkippedRows(long rowCount) {
+    skippedRowCount += rowCount;
+    if (skippedRowCount >= MIN_SKIPPED_ROW_COUNT
+        && skippedRowCount >= estimateRowCount() + shard.countDirtyRows()) {
+      skippedRowCount = 0;
+      mergesAfterNextFlush = true;
+      requestFlush();
+    }
+  }
+
   /** Freezes the changes since the last flush. Returns null if there are none. */
   @Nullable Supplier<IndexEngine.Update> beginFlush() {
     if (listener == null
@@ -349,6 +372,8 @@ final class CachedBucketIndex implements BucketIndex {
     }
     checkState(flushingRows == null, "groupId=%s is already being flushed", groupId);
     isStateChanged = false;
+    mergesAfterRunningFlush = mergesAfterNextFlush;
+    mergesAfterNextFlush = false;
     Supplier<byte[]> state = listener.captureState();
     DirtyRows.Snapshot rows = owner.dirtyRows.freeze(cache.getLog());
     flushingRows = rows;
@@ -376,6 +401,9 @@ final class CachedBucketIndex implements BucketIndex {
       flushingRows = null;
       flushCount++;
       durableState = update.state();
+      if (mergesAfterRunningFlush) {
+        shard.requestFullMerge(partition);
+      }
       if (isInstallingSnapshot && update.stagedRanges() != null) {
         isInstallingSnapshot = false;
         batch.drain();

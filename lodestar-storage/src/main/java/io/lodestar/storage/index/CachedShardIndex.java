@@ -332,6 +332,14 @@ final class CachedShardIndex implements ShardIndex {
     }
   }
 
+  void requestFullMerge(IndexEngine.Partition partition) {
+    engine.requestFullMerge(partition);
+  }
+
+  long countDirtyRows() {
+    return buckets.values().stream().mapToLong(each -> each.getOwner().dirtyRows.getCount()).sum();
+  }
+
   StagingArea createStagingArea(long groupId) {
     return engine.createStagingArea(groupId);
   }

@@ -51,6 +51,9 @@ final class SnapshotCursor implements IndexCursor {
   /** Whether the current row of {@link #rows} belongs to the next batch. */
   private boolean hasPendingRow;
 
+  /** The tombstones that the current batch has skipped. */
+  private long skippedRowCount;
+
   private long copiedBytes;
   private Runnable memoryRelease = () -> {};
   private boolean isTaskRunning;
@@ -200,7 +203,9 @@ final class SnapshotCursor implements IndexCursor {
       if (hasPendingRow) {
         return;
       }
-      if (!rows.isTombstone() && hasPrefix()) {
+      if (rows.isTombstone()) {
+        skippedRowCount++;
+      } else if (hasPrefix()) {
         output.writeBytes(rows.getArray(), rows.getOffset(), rows.getLength());
         lastSortKey = rows.getSortKey();
       }
@@ -221,6 +226,10 @@ final class SnapshotCursor implements IndexCursor {
     callback = null;
     Throwable failure = bucket.findFailure(invalidationCountAtStart);
     if (failure == null) {
+      if (purpose == Purpose.SCAN) {
+        bucket.recordSkippedRows(skippedRowCount);
+      }
+      skippedRowCount = 0;
       receiver.onBatch(new RowBatch(output.getArray(), 0, output.getLength()), !hasPendingRow);
     } else {
       receiver.onFailure(failure);

@@ -321,6 +321,43 @@ final class RunIndexTest extends IndexContract {
     checkAllRows(harness, List.of(resident));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsTombstonesThatScansKeepSkipping(boolean flushesRows) throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    IndexHarness harness = openHarness(64 << 20, random);
+    ModelBucket bucket = openBuckets(harness, 1).getFirst();
+    int rowCount = 20_000;
+    // The rows of another bucket key keep the tombstones too few to start a merge by their share.
+    for (int id = 0; id < 5 * rowCount; id++) {
+      bucket.putRow(new ModelBucket.RowKey(id < rowCount ? 1 : 2, id), 8);
+      harness.runTasks(2);
+    }
+    if (flushesRows) {
+      harness.flush();
+    }
+    for (int id = 5; id < rowCount; id++) {
+      bucket.deleteRow(new ModelBucket.RowKey(1, id));
+      harness.runTasks(2);
+    }
+    bucket.checkScan(1, Long.MIN_VALUE, 4096);
+    harness.getEnvironment().runOneSecond();
+    assertThat(bucket.index.estimateRowCount())
+        .as("rows after one scan")
+        .isGreaterThan(5 * rowCount - 1);
+
+    for (int i = 0; i < 20; i++) {
+      bucket.checkScan(1, Long.MIN_VALUE, 4096);
+      harness.getEnvironment().runOneSecond();
+    }
+
+    assertThat(bucket.index.estimateRowCount()).isEqualTo(4 * rowCount + 5);
+    crash(harness, random);
+    harness.open();
+    bucket.recover(harness.getIndex(), false);
+    bucket.checkSnapshot(1 << 20);
+  }
+
   @Test
   void flushesThousandsOfBucketsIntoFewFiles() throws IOException {
     IndexHarness harness = openHarness(16 << 20, new SplittableRandom(1));

@@ -132,6 +132,9 @@ public interface IndexEngine extends AutoCloseable {
   /** Restarts merges that a failure, such as a full disk, has stopped. Does not block. */
   void resumeMerges();
 
+  /** Merges all runs of {@code partition}, which drops its tombstones. Does not block. */
+  void requestFullMerge(Partition partition);
+
   Statistics getStatistics();
 
   /** Returns the engine's blocking disk calls that are in progress. */

@@ -50,6 +50,11 @@ final class MergePolicy {
     CacheCoverage coverage = partition.coverage;
     long dataLength = RunLists.getDataLength(newestFirst);
     int depth = RunLists.getDepth(newestFirst);
+    if (idleCount == newestFirst.size()
+        && partition.isFullMergeRequested
+        && Merge.getLength(newestFirst) <= maxLength) {
+      return newestFirst;
+    }
     if (idleCount == newestFirst.size() && depth >= 2) {
       boolean hasExcessData =
           dataLength >= MIN_TIER_LENGTH

@@ -152,6 +152,9 @@ final class MergeScheduler {
               runs.subList(0, runs.indexOf(inputs.getFirst())), inputs, KeyRange.ALL);
       if (rows != null) {
         merges.add(new Merge(partition, inputs, rows, inputs.getLast().equals(runs.getLast())));
+        if (inputs.size() == runs.size()) {
+          partition.isFullMergeRequested = false;
+        }
         jobLength += length;
       }
       if (jobLength >= JOB_LENGTH || merges.size() == MAX_JOB_MERGE_COUNT) {

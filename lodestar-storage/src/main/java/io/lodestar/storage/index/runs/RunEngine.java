@@ -189,6 +189,12 @@ public final class RunEngine implements IndexEngine {
   }
 
   @Override
+  public void requestFullMerge(Partition partition) {
+    ((RunPartition) partition).isFullMergeRequested = true;
+    merges.schedulePlanning();
+  }
+
+  @Override
   public Statistics getStatistics() {
     long metadataBytes = 0;
     for (RunPartition partition : catalog.getPartitions()) {

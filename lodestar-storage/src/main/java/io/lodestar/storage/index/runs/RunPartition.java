@@ -29,6 +29,9 @@ final class RunPartition implements IndexEngine.Partition {
   /** Excludes the partition from merges until its next flush, which may have repaired it. */
   volatile boolean isCorrupt;
 
+  /** Stays set until a merge of all runs starts. */
+  volatile boolean isFullMergeRequested;
+
   /** Makes the next manifest omit the partition. */
   volatile boolean isDiscarded;
 
