@@ -44,6 +44,7 @@ class ClientApiTest {
           "io.lodestar.core.schema.Column",
           "io.lodestar.core.schema.Schema",
           "io.lodestar.core.stream.ChangeCursor",
+          "io.lodestar.core.trace.RequestTrace",
           "io.lodestar.parquet.ScanMemory");
 
   private static final List<JavaClass> PUBLIC_CLASSES =

@@ -405,6 +405,10 @@ public final class RaftReplica {
     return state.membership.hasDepartedMember(state.commitIndex) ? 0 : state.intactCommitIndex;
   }
 
+  public long getDurableIndex() {
+    return state.durableIndex;
+  }
+
   public long getCommitIndex() {
     return state.commitIndex;
   }

@@ -20,6 +20,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Table;
+import io.lodestar.client.TraceListener;
 import io.lodestar.client.WriteCallback;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
@@ -36,6 +37,7 @@ import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.server.audit.AuditRpcs;
 import java.time.Duration;
 import java.util.Arrays;
@@ -85,7 +87,7 @@ final class LodestarTable implements StoreTable {
   @Override
   public void upsertRow(Row row, WriteListener listener) {
     converter.encodeColumns(row, allColumns, builder.clear());
-    requests.addUpsert(builder, List.of(), new WriteForwarder(listener));
+    requests.addUpsert(builder, List.of(), createCallback(listener));
   }
 
   @Override
@@ -95,7 +97,7 @@ final class LodestarTable implements StoreTable {
     converter.encodeColumns(row, keyColumns, builder.clear());
     converter.encodeColumns(row, update.setColumns(), builder);
     requests.addUpdate(
-        builder, prepared.increments(), prepared.conditions(), new WriteForwarder(listener));
+        builder, prepared.increments(), prepared.conditions(), createCallback(listener));
   }
 
   private PreparedUpdate prepareUpdate(Update update) {
@@ -121,13 +123,15 @@ final class LodestarTable implements StoreTable {
   @Override
   public void deleteRow(Row key, WriteListener listener) {
     converter.encodeColumns(key, keyColumns, builder.clear());
-    requests.addDelete(builder, List.of(), new WriteForwarder(listener));
+    requests.addDelete(builder, List.of(), createCallback(listener));
   }
 
   @Override
   public void lookupRow(Row key, LookupListener listener) {
     converter.encodeColumns(key, keyColumns, builder.clear());
-    requests.addLookup(builder, new LookupForwarder(listener));
+    requests.addLookup(
+        builder,
+        listener.isTraced() ? new TracedLookupForwarder(listener) : new LookupForwarder(listener));
   }
 
   @Override
@@ -274,7 +278,39 @@ final class LodestarTable implements StoreTable {
     return getContext(table).getClient().await(() -> future);
   }
 
-  private record WriteForwarder(WriteListener listener) implements WriteCallback {
+  private static WriteCallback createCallback(WriteListener listener) {
+    return listener.isTraced() ? new TracedWriteForwarder(listener) : new WriteForwarder(listener);
+  }
+
+  private static final class TracedWriteForwarder extends WriteForwarder implements TraceListener {
+    TracedWriteForwarder(WriteListener listener) {
+      super(listener);
+    }
+
+    @Override
+    public void onTrace(RequestTrace trace) {
+      listener.onTrace(trace);
+    }
+  }
+
+  private final class TracedLookupForwarder extends LookupForwarder implements TraceListener {
+    TracedLookupForwarder(LookupListener listener) {
+      super(listener);
+    }
+
+    @Override
+    public void onTrace(RequestTrace trace) {
+      listener.onTrace(trace);
+    }
+  }
+
+  private static class WriteForwarder implements WriteCallback {
+    final WriteListener listener;
+
+    WriteForwarder(WriteListener listener) {
+      this.listener = listener;
+    }
+
     @Override
     public void onResult(WriteStatus status, int bucket, long offset) {
       switch (status) {
@@ -295,8 +331,8 @@ final class LodestarTable implements StoreTable {
     }
   }
 
-  private final class LookupForwarder implements LookupCallback {
-    private final LookupListener listener;
+  private class LookupForwarder implements LookupCallback {
+    final LookupListener listener;
 
     LookupForwarder(LookupListener listener) {
       this.listener = listener;

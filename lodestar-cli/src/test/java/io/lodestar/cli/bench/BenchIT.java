@@ -101,6 +101,14 @@ class BenchIT {
             "packets_per_write")) {
       assertThat(report.path(field).asDouble()).as(field).isPositive();
     }
+    for (String pointer :
+        List.of(
+            "/stages_ms/slowest_write/fsync",
+            "/stages_ms/slowest_lookup/network",
+            "/thread_groups/shards/cpu_micros_per_write",
+            "/nodes/0/computing_cores")) {
+      assertThat(report.at(pointer).asDouble()).as(pointer).isPositive();
+    }
     assertThat(report.fieldNames())
         .toIterable()
         .contains("compacted_file_count", "base_count", "index_merged_bytes");

@@ -53,7 +53,12 @@ class MonitoringIT {
           .isGreaterThanOrEqualTo(300);
       assertThat(sumValues(lines, "lodestar_lookups_total{table=\"stock\"}"))
           .isGreaterThanOrEqualTo(300);
-      assertThat(sumValues(lines, "lodestar_lookup_latency_seconds_count")).isPositive();
+      assertThat(sumValues(lines, "lodestar_lookup_latency_seconds_count{table=\"stock\"}"))
+          .isPositive();
+      assertThat(sumValues(lines, "lodestar_write_stage_seconds_total{stage=\"fsync\"}"))
+          .isPositive();
+      assertThat(sumValues(lines, "lodestar_thread_cpu_seconds_total{group=\"shards\"}"))
+          .isPositive();
       assertThat(sumValues(lines, "lodestar_clock_verified")).isPositive();
       assertThat(sumValues(lines, "lodestar_history_lag_seconds{table=\"stock\"}")).isPositive();
       assertThat(sumValues(lines, "lodestar_buckets{health=\"healthy\",table=\"stock\"}"))

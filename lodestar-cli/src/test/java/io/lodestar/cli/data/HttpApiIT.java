@@ -93,6 +93,19 @@ class HttpApiIT {
   }
 
   @Test
+  void reportsTheStagesOfWritesAndLookups() {
+    createTable("traced");
+    assertThat(send(post(1, "traced/write", INCREMENT)).headers().firstValue("Server-Timing"))
+        .hasValueSatisfying(
+            header -> assertThat(header).matches("(\\w+;dur=[0-9.]+(, )?)+").contains("fsync;"));
+    assertThat(
+            send(post(2, "traced/multi-get", "[{`id`:2},{`id`:1}]"))
+                .headers()
+                .firstValue("Server-Timing"))
+        .hasValueSatisfying(header -> assertThat(header).contains("confirmation;"));
+  }
+
+  @Test
   void takesATimeoutWithinItsLimits() {
     createTable("timed");
     assertThat(getJson(post(1, "timed/write?timeout=25s", INCREMENT)).get("status").asText())

@@ -3,6 +3,7 @@ package io.lodestar.core.protocol;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.trace.RequestTrace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,9 +21,11 @@ import java.util.List;
  * PAGE            byte hasMore, varint count, count × (varlong version, sized key, sized value)
  * LOOKUP_REFUSAL  byte refusal, varlong detail, string
  * CREDIT          varlong limitBytes, varint count, count × varlong groupId
+ * TRACE           byte requestKind, varlong firstSequence, varint count, {@link RequestTrace}
  * </pre>
  *
- * The tag of {@code CREDIT} is a {@link RequestKind}.
+ * The tag of {@code CREDIT} is a {@link RequestKind}. A {@code TRACE} precedes the other responses
+ * to a request that asked for it.
  */
 public final class Responses {
   private static final int WRITE_RESULT = 1;
@@ -32,6 +35,7 @@ public final class Responses {
   private static final int PAGE = 5;
   private static final int LOOKUP_REFUSAL = 6;
   private static final int CREDIT = 7;
+  private static final int TRACE = 8;
 
   /** An encoded row and the offset of the change that last wrote it. */
   public record VersionedRow(byte[] key, byte[] value, long version) {}
@@ -62,6 +66,10 @@ public final class Responses {
      * which the client must send nothing.
      */
     void onCredit(RequestKind kind, long limitBytes, long[] fullGroupIds);
+
+    /** For a lookup, {@code firstSequence} is 0 and {@code count} is 1. */
+    default void onTrace(
+        RequestKind kind, long tag, long firstSequence, int count, RequestTrace trace) {}
   }
 
   private Responses() {}
@@ -125,6 +133,20 @@ public final class Responses {
     }
   }
 
+  public static void writeTrace(
+      ByteWriter frame,
+      RequestKind kind,
+      long tag,
+      long firstSequence,
+      int count,
+      RequestTrace trace) {
+    writeHeader(frame, TRACE, tag);
+    frame.writeByte(kind.getCode());
+    frame.writeVarLong(firstSequence);
+    frame.writeVarInt(count);
+    trace.write(frame);
+  }
+
   /** Passes each response of {@code frame}, which starts with its type byte, to {@code handler}. */
   public static void read(byte[] frame, Handler handler) {
     ByteReader input = new ByteReader(frame, 1, frame.length - 1);
@@ -172,6 +194,13 @@ public final class Responses {
           Arrays.setAll(fullGroupIds, index -> input.readVarLong());
           handler.onCredit(RequestKind.fromCode(tag), limitBytes, fullGroupIds);
         }
+        case TRACE ->
+            handler.onTrace(
+                RequestKind.fromCode(input.readByte()),
+                tag,
+                input.readVarLong(),
+                input.readVarInt(),
+                RequestTrace.read(input));
         default -> throw new MalformedDataException("unknown response kind " + kind);
       }
     }
@@ -195,7 +224,7 @@ public final class Responses {
 
   private static void writeHeader(ByteWriter frame, int kind, long tag) {
     frame.writeByte(kind);
-    frame.writeVarLong(tag);
+    frame.writeVarLong(RequestTags.removeMark(tag));
   }
 
   private static void writeRefusal(ByteWriter frame, Refusal refusal, long detail, String message) {

@@ -24,6 +24,7 @@ public record WriteRequestBatch(
     byte[] frame,
     int operationsOffset,
     int operationsLength,
+    long arrivalNanos,
     long deadlineNanos) {
 
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 2;
@@ -72,6 +73,7 @@ public record WriteRequestBatch(
         input.getArray(),
         start,
         input.getPosition() - start,
+        arrivalNanos,
         deadlineNanos);
   }
 

@@ -28,6 +28,11 @@ public final class RequestTrace {
     }
   }
 
+  /** Ends a stage of known length. */
+  public void addStage(RequestStage stage, long nanos) {
+    endStage(stage, stageStartNanos + nanos);
+  }
+
   /** Ends a round trip. What the server's trace does not account for is the network's. */
   public void endRoundTrip(RequestTrace serverTrace, long nowNanos) {
     Arrays.setAll(stageNanos, index -> stageNanos[index] + serverTrace.stageNanos[index]);

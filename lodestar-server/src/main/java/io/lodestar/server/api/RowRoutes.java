@@ -62,7 +62,7 @@ final class RowRoutes {
         (table, body, results) -> {
           byte[] key =
               new JsonRequestParser(table.getSchema()).parseKey(body, 0, body.length).toKey();
-          return lookUpKeys(table, List.of(key), results).getFirst();
+          return lookUpKeys(call, table, List.of(key), results).getFirst();
         });
   }
 
@@ -73,7 +73,7 @@ final class RowRoutes {
         (table, body, results) -> {
           List<byte[]> keys =
               new JsonRequestParser(table.getSchema()).parseKeys(body, MAX_KEY_COUNT);
-          return Map.of("results", lookUpKeys(table, keys, results));
+          return Map.of("results", lookUpKeys(call, table, keys, results));
         });
   }
 
@@ -141,23 +141,32 @@ final class RowRoutes {
         });
   }
 
-  private static List<Object> lookUpKeys(Table table, List<byte[]> keys, Reservation results) {
+  private static List<Object> lookUpKeys(
+      HttpCall call, Table table, List<byte[]> keys, Reservation results) {
     RequestBuffer buffer = table.newRequestBuffer();
     var resultBytes = new AtomicLong();
     int overheadBytes =
         keys.size() * (BYTES_PER_RESULT + table.getSchema().getColumnCount() / Long.SIZE);
     results.resize(overheadBytes, Duration.ZERO);
     List<LookupResponse> responses = new ArrayList<>();
+    var timing = new ServerTiming();
     for (byte[] key : keys) {
       responses.add(
           new LookupResponse(new CompletableFuture<>(), resultBytes, overheadBytes, results));
-      buffer.addLookup(key, 0, key.length, responses.getLast());
+      buffer.addLookup(
+          key,
+          0,
+          key.length,
+          responses.size() == keys.size()
+              ? timing.traceLookup(responses.getLast())
+              : responses.getLast());
     }
     buffer.submit();
+    List<LookupResult> found =
+        responses.stream().map(response -> await(response.result())).toList();
+    timing.setHeader(call);
     // The view decodes one row at a time, while the response is written.
-    return Lists.transform(
-        responses.stream().map(response -> await(response.result())).toList(),
-        LookupResult::describe);
+    return Lists.transform(found, LookupResult::describe);
   }
 
   private static RowPage reservePage(RowPage page, Reservation reservation) {

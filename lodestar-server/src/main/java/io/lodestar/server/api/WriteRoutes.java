@@ -91,18 +91,23 @@ final class WriteRoutes {
       HttpCall call, Table table, List<byte[]> writes, IntFunction<Optional<String>> keysByIndex) {
     RequestBuffer buffer = table.newRequestBuffer();
     List<CompletableFuture<Object>> results = new ArrayList<>();
+    var timing = new ServerTiming();
     for (byte[] write : writes) {
-      var callback = new WriteResponse(new CompletableFuture<>());
+      var response = new WriteResponse(new CompletableFuture<>());
+      WriteCallback callback =
+          results.size() == writes.size() - 1 ? timing.traceWrite(response) : response;
       Optional<String> key = keysByIndex.apply(results.size());
       if (key.isPresent()) {
         buffer.addForwardedWrite(write, call.getCaller().name(), key.get(), callback);
       } else {
         buffer.addWrite(write, 0, write.length, callback);
       }
-      results.add(callback.result());
+      results.add(response.result());
     }
     buffer.submit();
     throwIfAllFailed(results, ErrorCode.NOT_FOUND);
+    results.forEach(result -> await(result.handle((_, _) -> true)));
+    timing.setHeader(call);
     return results;
   }
 

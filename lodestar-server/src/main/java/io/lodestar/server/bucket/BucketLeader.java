@@ -13,6 +13,8 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.trace.RequestStage;
+import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.server.bucket.evaluation.Evaluator;
 import io.lodestar.server.bucket.evaluation.Overlay;
 import io.lodestar.server.bucket.idempotency.KeyOverlay;
@@ -61,6 +63,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   private final ExpiryScheduler expiry;
   private final BacklogLimit backlogLimit;
   private final RowLoader loader;
+  private final RowWaitTimer rowWait = new RowWaitTimer();
   private final RequestBatchQueue queue;
 
   /** The request batches that left the queue until their idempotency keys can be decided. */
@@ -110,10 +113,11 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   }
 
   void submit(Responder responder, WriteRequestBatch batch) {
-    queue.add(
-        new PendingRequestBatch(responder, batch, context.writeMetrics().startRequest()),
-        evaluator,
-        target);
+    var pending = new PendingRequestBatch(responder, batch);
+    if (responder.getTrace() != null) {
+      pending.rowWaitNanosAtArrival = rowWait.getTotalNanos(context.loop().getNanoTime());
+    }
+    queue.add(pending, evaluator, target);
     proposer.requestSeal();
   }
 
@@ -178,6 +182,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
             && evaluateQueue(evaluatedBatches);
     keys.logCommit(state.getPosition().index());
     proposer.seal(evaluatedBatches);
+    traceProposal(evaluatedBatches);
     reportUnappliedBytes();
     return hasMore;
   }
@@ -214,9 +219,8 @@ final class BucketLeader implements Proposer.RequestBatchListener {
       } else {
         sessions.answerBatch(pending.batch, requireNonNull(pending.session), pending.responder);
       }
-      context
-          .writeMetrics()
-          .finishRequest(pending.batch.groupId(), pending.startNanos, pending.batch.count());
+      context.writeMetrics().countOperations(pending.batch.groupId(), pending.batch.count());
+      pending.responder.endStage(RequestStage.APPLY);
       pending.responder.finishBatch(pending.batch);
     }
   }
@@ -286,6 +290,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
         }
       }
     }
+    rowWait.update(outcome == Outcome.AWAITS_ROW, nowNanos);
     writerFence.logChanges();
     if (queue.isEmpty()) {
       loader.discardLoadedRows();
@@ -296,6 +301,17 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     evaluator.releaseInput();
     workspace.releaseInput();
     return outcome == Outcome.ENTRY_FULL;
+  }
+
+  private void traceProposal(List<PendingRequestBatch> batches) {
+    for (PendingRequestBatch pending : batches) {
+      RequestTrace trace = pending.responder.getTrace();
+      if (trace != null) {
+        long rowWaitNanos = rowWait.getTotalNanos(context.loop().getNanoTime());
+        trace.addStage(RequestStage.DISK_READ, rowWaitNanos - pending.rowWaitNanosAtArrival);
+        replica.traceLastProposal(trace);
+      }
+    }
   }
 
   private boolean isEntryFull() {
@@ -330,8 +346,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     switch (admission) {
       case NEW -> pending.session = new SessionOverlay.ActiveSession();
       case WAITING -> waitingBatches.add(pending);
-      case ANSWERED ->
-          context.writeMetrics().finishRequest(pending.batch.groupId(), pending.startNanos, 1);
+      case ANSWERED -> context.writeMetrics().countOperations(pending.batch.groupId(), 1);
     }
     // A search takes about as long as a write, and so counts toward the length of the slice.
     entryWriteCount += admission == KeyOverlay.Admission.NEW ? 0 : 1;

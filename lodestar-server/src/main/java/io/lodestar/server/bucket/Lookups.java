@@ -10,6 +10,7 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowValidator;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.trace.RequestStage;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.replication.Replica;
@@ -41,7 +42,6 @@ final class Lookups {
     final long tag;
     final long hash;
     private final int cost;
-    private final long startNanos = context.lookupMetrics().startRequest();
 
     Lookup(Responder responder, long tag, long hash, int cost) {
       this.responder = responder;
@@ -54,11 +54,13 @@ final class Lookups {
 
     @Override
     public final void onConfirmed(long readIndex) {
+      responder.endStage(RequestStage.CONFIRMATION);
       resume();
     }
 
     @Override
     public final void onRefused() {
+      responder.endStage(RequestStage.CONFIRMATION);
       refuse(Refusal.NOT_LEADER, "this replica cannot prove that it leads the bucket");
     }
 
@@ -85,7 +87,7 @@ final class Lookups {
 
     /** Ends the lookup, and returns the frame for its response. */
     final ByteWriter finish() {
-      context.lookupMetrics().finishRequest(replica.getGroupId(), startNanos, 1);
+      context.lookupMetrics().countOperations(replica.getGroupId(), 1);
       responder.finishLookup(replica.getGroupId(), cost);
       return responder.getFrame();
     }
@@ -128,6 +130,7 @@ final class Lookups {
 
     @Override
     public void onRow(@Nullable IndexRow found) {
+      responder.endStage(RequestStage.DISK_READ);
       if (readingLookups.remove(this) && checkAnswerable()) {
         respond(found);
       }
@@ -225,6 +228,7 @@ final class Lookups {
           new IndexCursor.Callback() {
             @Override
             public void onBatch(RowBatch rows, boolean isLast) {
+              responder.endStage(RequestStage.DISK_READ);
               cursor.close();
               if (readingLookups.remove(PrefixLookup.this) && checkAnswerable()) {
                 handleBatch(rows, isLast, startSortKey, readBytes);

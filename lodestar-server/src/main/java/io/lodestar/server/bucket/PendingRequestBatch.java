@@ -17,7 +17,7 @@ final class PendingRequestBatch {
   private static final long READ_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   final Responder responder;
-  final long startNanos;
+
   final WriteRequestBatch batch;
 
   /** Null until the request batch is admitted. */
@@ -31,15 +31,18 @@ final class PendingRequestBatch {
   /** The end of the writes whose disk reads have been started. */
   int prefetchPosition;
 
+  /** For a traced request batch, what {@link RowWaitTimer} showed at its arrival. */
+  long rowWaitNanosAtArrival;
+
   /** The end of the last write that has cost a disk read. */
   int readEndPosition;
 
   private @Nullable KeySearch keySearch;
 
-  PendingRequestBatch(Responder responder, WriteRequestBatch batch, long startNanos) {
+  PendingRequestBatch(Responder responder, WriteRequestBatch batch) {
     this.responder = responder;
     this.batch = batch;
-    this.startNanos = startNanos;
+
     sequence = batch.firstSequence();
     position = batch.operationsOffset();
   }

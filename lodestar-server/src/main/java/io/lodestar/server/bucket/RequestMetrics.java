@@ -1,18 +1,20 @@
 package io.lodestar.server.bucket;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.trace.RequestStage;
+import io.lodestar.core.trace.RequestTrace;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Counts one kind of request on one shard, and times a sample of them, because reading the clock
- * twice would be a noticeable part of a lookup's cost.
- */
+/** Counts one kind of request on one shard, and sums the traces of a sample of them. */
 public final class RequestMetrics {
   /** The upper bounds of the latency histogram, in microseconds. One more bucket is unbounded. */
   public static final List<Long> LATENCY_BOUNDS_MICROS =
@@ -38,8 +40,7 @@ public final class RequestMetrics {
           1_000_000L,
           5_000_000L);
 
-  private static final long NOT_TIMED = Long.MIN_VALUE;
-  private static final int SAMPLING_INTERVAL = 16;
+  private static final List<RequestStage> STAGES = List.of(RequestStage.values());
 
   /** The totals since the node started. {@code latencyCounts} is not cumulative. */
   public record Totals(long count, long[] latencyCounts, long latencySumMicros) {
@@ -54,29 +55,23 @@ public final class RequestMetrics {
     }
   }
 
-  private final EventLoop loop;
-  private final long[] latencyCounts = new long[LATENCY_BOUNDS_MICROS.size() + 1];
   private final Int2LongOpenHashMap countsByTable = new Int2LongOpenHashMap();
-  private long latencySumMicros;
-  private long startCount;
+  private final Int2ObjectOpenHashMap<Histogram> latenciesByTable = new Int2ObjectOpenHashMap<>();
+  private final long[] stageNanos = new long[STAGES.size()];
   private long expiredCount;
 
-  public RequestMetrics(EventLoop loop) {
-    this.loop = loop;
-  }
-
-  /** Returns the value to pass to {@link #finishRequest}. */
-  long startRequest() {
-    return startCount++ % SAMPLING_INTERVAL == 0 ? loop.getNanoTime() : NOT_TIMED;
-  }
-
-  void finishRequest(long groupId, long startNanos, int operationCount) {
+  void countOperations(long groupId, int operationCount) {
     countsByTable.addTo(GroupIds.getTableId(groupId), operationCount);
-    if (startNanos != NOT_TIMED) {
-      long latencyMicros = TimeUnit.NANOSECONDS.toMicros(loop.getNanoTime() - startNanos);
-      int index = Collections.binarySearch(LATENCY_BOUNDS_MICROS, latencyMicros);
-      latencyCounts[index >= 0 ? index : -index - 1]++;
-      latencySumMicros += latencyMicros;
+  }
+
+  public void recordTrace(int tableId, RequestTrace trace) {
+    Histogram histogram = latenciesByTable.computeIfAbsent(tableId, _ -> new Histogram());
+    long latencyMicros = TimeUnit.NANOSECONDS.toMicros(trace.getTotalNanos());
+    int index = Collections.binarySearch(LATENCY_BOUNDS_MICROS, latencyMicros);
+    histogram.counts[index >= 0 ? index : -index - 1]++;
+    histogram.sumMicros += latencyMicros;
+    for (RequestStage stage : STAGES) {
+      stageNanos[stage.ordinal()] += trace.getNanos(stage);
     }
   }
 
@@ -89,13 +84,25 @@ public final class RequestMetrics {
     return expiredCount;
   }
 
-  public Totals getTotals() {
-    long count = countsByTable.values().longStream().sum();
-    return new Totals(count, latencyCounts.clone(), latencySumMicros);
+  /** Returns a copy of the totals, by table id. */
+  public Map<Integer, Totals> getTotalsByTable() {
+    Map<Integer, Totals> totals = new HashMap<>();
+    for (int tableId : Sets.union(countsByTable.keySet(), latenciesByTable.keySet())) {
+      Histogram histogram = latenciesByTable.getOrDefault(tableId, new Histogram());
+      totals.put(
+          tableId,
+          new Totals(countsByTable.get(tableId), histogram.counts.clone(), histogram.sumMicros));
+    }
+    return totals;
   }
 
-  /** Returns a copy of the counts by table id. */
-  public Map<Integer, Long> getCountsByTable() {
-    return countsByTable.clone();
+  /** Returns the time that the sampled requests have spent in each stage. */
+  public Map<RequestStage, Long> getStageNanos() {
+    return Maps.toMap(STAGES, stage -> stageNanos[stage.ordinal()]);
+  }
+
+  private static final class Histogram {
+    final long[] counts = new long[LATENCY_BOUNDS_MICROS.size() + 1];
+    long sumMicros;
   }
 }

@@ -155,6 +155,13 @@ public final class Settings {
           "10m",
           "How long a bucket keeps the results of an idle client's writes, to answer its retries, and the result of an idempotency key after its creation.");
 
+  public static final Setting<Duration> SLOW_REQUEST_LATENCY =
+      define(
+          "log.slow-request-latency",
+          ofDuration("1ms"),
+          "250ms",
+          "The time in a shard from which a traced write or lookup is logged with its stages.");
+
   // Security
 
   public static final Setting<Optional<Path>> CREDENTIALS =

@@ -10,6 +10,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.core.trace.RequestStage;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.history.MaintenanceTotals;
@@ -23,6 +24,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,11 +32,17 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** Converts the samples of one node to Prometheus metrics. */
 final class NodeMetrics {
   private static final String PREFIX = "lodestar_";
+  private static final double[] LATENCY_BOUNDS_SECONDS =
+      DoubleStream.concat(
+              RequestMetrics.LATENCY_BOUNDS_MICROS.stream().mapToDouble(micros -> micros / 1e6),
+              DoubleStream.of(Double.POSITIVE_INFINITY))
+          .toArray();
 
   private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
   private final List<ShardSample> shards;
@@ -48,18 +56,18 @@ final class NodeMetrics {
   }
 
   void addShardMetrics(ClusterMetadata metadata) {
-    addTableCounter(
-        "writes",
+    addRequestMetrics(
+        "write",
         "Write operations committed by this node's leaders.",
         metadata,
-        ShardSample::writesByTable);
-    addTableCounter(
-        "lookups",
+        ShardSample::writesByTable,
+        ShardSample::writeStageNanos);
+    addRequestMetrics(
+        "lookup",
         "Lookups answered or refused by this node's leaders.",
         metadata,
-        ShardSample::lookupsByTable);
-    addLatencies("write", ShardSample::writes);
-    addLatencies("lookup", ShardSample::lookups);
+        ShardSample::lookupsByTable,
+        ShardSample::lookupStageNanos);
     addCounter(
         "overload_refusals",
         "Requests refused for a full WAL or a lack of credit.",
@@ -263,24 +271,56 @@ final class NodeMetrics {
     metrics.metricSnapshot(gauge.build());
   }
 
-  private void addTableCounter(
-      String name,
+  private void addRequestMetrics(
+      String kind,
       String help,
       ClusterMetadata metadata,
-      Function<ShardSample, Map<Integer, Long>> counts) {
-    var counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+      Function<ShardSample, Map<Integer, RequestMetrics.Totals>> totalsByTable,
+      Function<ShardSample, Map<RequestStage, Long>> stageNanos) {
+    var counter = CounterSnapshot.builder().name(PREFIX + kind + "s").help(help);
+    var latencies =
+        HistogramSnapshot.builder()
+            .name(PREFIX + kind + "_latency_seconds")
+            .help(
+                "Time from a request's arrival at its leader to the response, for a sample of requests.");
     for (TableInfo table : metadata.listLiveTables()) {
-      long total =
+      RequestMetrics.Totals totals =
           shards.stream()
-              .mapToLong(shard -> counts.apply(shard).getOrDefault(table.id(), 0L))
-              .sum();
+              .flatMap(shard -> Stream.ofNullable(totalsByTable.apply(shard).get(table.id())))
+              .reduce(RequestMetrics.Totals.createEmpty(), RequestMetrics.Totals::add);
+      Labels labels = Labels.of("table", table.name());
       counter.dataPoint(
-          CounterDataPointSnapshot.builder()
-              .value((double) total)
-              .labels(Labels.of("table", table.name()))
-              .build());
+          CounterDataPointSnapshot.builder().value((double) totals.count()).labels(labels).build());
+      // A histogram has many series, and a node may serve few of a cluster's tables.
+      if (Arrays.stream(totals.latencyCounts()).anyMatch(count -> count > 0)) {
+        latencies.dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(
+                    ClassicHistogramBuckets.of(LATENCY_BOUNDS_SECONDS, totals.latencyCounts()))
+                .sum(totals.latencySumMicros() / 1e6)
+                .labels(labels)
+                .build());
+      }
     }
-    metrics.metricSnapshot(counter.build());
+    var stages =
+        CounterSnapshot.builder()
+            .name(PREFIX + kind + "_stage_seconds")
+            .help("Time that the sampled requests have spent in each stage.");
+    for (RequestStage stage : RequestStage.values()) {
+      long nanos =
+          shards.stream().mapToLong(shard -> stageNanos.apply(shard).getOrDefault(stage, 0L)).sum();
+      if (nanos > 0) {
+        stages.dataPoint(
+            CounterDataPointSnapshot.builder()
+                .value(nanos / 1e9)
+                .labels(Labels.of("stage", stage.getLabel()))
+                .build());
+      }
+    }
+    metrics
+        .metricSnapshot(counter.build())
+        .metricSnapshot(latencies.build())
+        .metricSnapshot(stages.build());
   }
 
   /** A kind that affects no table has one series without that label. */
@@ -300,31 +340,6 @@ final class NodeMetrics {
       }
     }
     metrics.metricSnapshot(gauge.build());
-  }
-
-  private void addLatencies(String name, Function<ShardSample, RequestMetrics.Totals> kind) {
-    RequestMetrics.Totals totals =
-        shards.stream()
-            .map(kind)
-            .reduce(RequestMetrics.Totals.createEmpty(), RequestMetrics.Totals::add);
-    double[] bounds =
-        Stream.concat(
-                RequestMetrics.LATENCY_BOUNDS_MICROS.stream().map(micros -> micros / 1e6),
-                Stream.of(Double.POSITIVE_INFINITY))
-            .mapToDouble(Double::doubleValue)
-            .toArray();
-    metrics.metricSnapshot(
-        HistogramSnapshot.builder()
-            .name(PREFIX + name + "_latency_seconds")
-            .help(
-                "Time from a request's arrival at its leader to the response, for a sample of requests.")
-            .dataPoint(
-                HistogramDataPointSnapshot.builder()
-                    .classicHistogramBuckets(
-                        ClassicHistogramBuckets.of(bounds, totals.latencyCounts()))
-                    .sum(totals.latencySumMicros() / 1e6)
-                    .build())
-            .build());
   }
 
   private void addShardGauge(String name, String help, ToLongFunction<ShardSample> value) {

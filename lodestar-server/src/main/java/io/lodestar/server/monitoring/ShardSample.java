@@ -1,6 +1,7 @@
 package io.lodestar.server.monitoring;
 
 import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.core.trace.RequestStage;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.storage.index.IndexStatistics;
 import java.util.List;
@@ -16,10 +17,10 @@ import java.util.stream.Stream;
  * @param buckets the replicas that lead, or know no leader
  */
 record ShardSample(
-    RequestMetrics.Totals writes,
-    RequestMetrics.Totals lookups,
-    Map<Integer, Long> writesByTable,
-    Map<Integer, Long> lookupsByTable,
+    Map<Integer, RequestMetrics.Totals> writesByTable,
+    Map<Integer, RequestMetrics.Totals> lookupsByTable,
+    Map<RequestStage, Long> writeStageNanos,
+    Map<RequestStage, Long> lookupStageNanos,
     long overloadRefusalCount,
     long expiredRequestCount,
     long electionCount,

@@ -89,10 +89,10 @@ final class ShardSampler {
       throw new RpcException(RpcError.UNAVAILABLE, "the node is stopping");
     }
     return new ShardSample(
-        shard.getWriteMetrics().getTotals(),
-        shard.getLookupMetrics().getTotals(),
-        shard.getWriteMetrics().getCountsByTable(),
-        shard.getLookupMetrics().getCountsByTable(),
+        shard.getWriteMetrics().getTotalsByTable(),
+        shard.getLookupMetrics().getTotalsByTable(),
+        shard.getWriteMetrics().getStageNanos(),
+        shard.getLookupMetrics().getStageNanos(),
         shard.getOverloadRefusalCount(),
         shard.getWriteMetrics().getExpiredCount() + shard.getLookupMetrics().getExpiredCount(),
         shard.getReplicaHost().getElectionCount(),

@@ -214,8 +214,12 @@ final class StatusPage {
     return new NodeLoad(
         node.self().id(),
         TimeUnit.NANOSECONDS.toMillis(node.controlLoop().getNanoTime()),
-        shards.stream().map(ShardSample::writes).reduce(empty, RequestMetrics.Totals::add),
-        shards.stream().map(ShardSample::lookups).reduce(empty, RequestMetrics.Totals::add),
+        shards.stream()
+            .flatMap(shard -> shard.writesByTable().values().stream())
+            .reduce(empty, RequestMetrics.Totals::add),
+        shards.stream()
+            .flatMap(shard -> shard.lookupsByTable().values().stream())
+            .reduce(empty, RequestMetrics.Totals::add),
         shards.stream().flatMap(shard -> shard.buckets().stream()).toList());
   }
 }

@@ -103,7 +103,8 @@ final class StorageOpener {
             config.get(Settings.WAL_RETAINED_SIZE) / shardCount,
             Math.max(MIN_SHARD_WAL_BYTES, config.get(Settings.WAL_MAX_SIZE) / shardCount),
             node.memory(),
-            config.get(Settings.SESSION_TIMEOUT));
+            config.get(Settings.SESSION_TIMEOUT),
+            config.get(Settings.SLOW_REQUEST_LATENCY));
     var walConfig =
         new WalConfig(
             directory.resolve("wal"),

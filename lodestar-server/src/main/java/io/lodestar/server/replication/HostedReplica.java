@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Entry;
 import io.lodestar.raft.Placement;
@@ -55,6 +56,9 @@ final class HostedReplica implements Replica {
 
   /** The term in which the state machine has been told that it leads, or 0. */
   private long servingTerm;
+
+  /** Null while no uncommitted entry has a traced write. */
+  private @Nullable CommitTracer tracer;
 
   private long lastProposedIndex;
   private long backlogBytes;
@@ -105,7 +109,14 @@ final class HostedReplica implements Replica {
     return closed;
   }
 
+  void updateTraces(boolean isFlushed) {
+    if (tracer != null && !tracer.updateStages(host.getLoop(), raft, isFlushed)) {
+      tracer = null;
+    }
+  }
+
   void wake() {
+    updateTraces(/* isFlushed= */ false);
     host.scheduleProcessing(this);
   }
 
@@ -237,6 +248,14 @@ final class HostedReplica implements Replica {
     host.getBacklogReads().recordProposal(payload.length);
     host.getRounds().onProposed(this);
     return lastProposedIndex;
+  }
+
+  @Override
+  public void traceLastProposal(RequestTrace trace) {
+    if (tracer == null) {
+      tracer = new CommitTracer();
+    }
+    tracer.addEntry(lastProposedIndex, trace);
   }
 
   @Override
@@ -520,6 +539,7 @@ final class HostedReplica implements Replica {
   }
 
   private void endLeadership() {
+    tracer = null;
     servingTerm = 0;
     addBacklog(-backlogBytes);
   }

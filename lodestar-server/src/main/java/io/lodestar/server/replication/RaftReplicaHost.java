@@ -418,6 +418,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   private void flushReplica(HostedReplica replica) {
     replica.getRaft().flush();
+    replica.updateTraces(/* isFlushed= */ true);
     if (replica.getRaft().needsSync()) {
       nextSyncQueue.add(replica);
     }

@@ -1,6 +1,7 @@
 package io.lodestar.server.replication;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
@@ -51,6 +52,9 @@ public interface Replica {
 
   /** Appends {@code payload} and returns its index. Requires {@link #isLeader}. */
   long propose(byte[] payload);
+
+  /** Ends the stages of {@code trace} up to the commit of the entry that was proposed last. */
+  void traceLastProposal(RequestTrace trace);
 
   /** Asks for a call of {@link StateMachine#sealEntry}: at once if few groups are busy. */
   void requestSeal();

@@ -76,6 +76,10 @@ final class ClientEndpoint implements Responder {
     writes.addFrame(batches, cost);
   }
 
+  void addSendListener(ResponseBuffer.SendListener listener) {
+    responses.addSendListener(listener);
+  }
+
   void onWritable() {
     responses.onWritable();
   }

@@ -45,6 +45,8 @@ final class RequestDispatcher {
   private final WriteScheduler scheduler;
   private final MemoryAccount responseMemory;
   private final MemorySampler memorySampler;
+  private final RequestTracer writeTracer;
+  private final RequestTracer lookupTracer;
   private long overloadRefusalCount;
 
   RequestDispatcher(
@@ -54,7 +56,11 @@ final class RequestDispatcher {
       MemorySampler memorySampler,
       LongFunction<@Nullable Bucket> buckets,
       Wal wal,
-      ReplicaHost host) {
+      ReplicaHost host,
+      RequestTracer writeTracer,
+      RequestTracer lookupTracer) {
+    this.writeTracer = writeTracer;
+    this.lookupTracer = lookupTracer;
     this.loop = loop;
     this.memorySampler = memorySampler;
     responseMemory = memory.openAccount(MemoryPool.RESPONSE_BUFFERS, shardCount);
@@ -152,7 +158,8 @@ final class RequestDispatcher {
                     memorySampler.getLogIndexes().getUsedBytes(),
                     memorySampler.getLogIndexes().getLimitBytes()));
       } else {
-        bucket.submitWrites(client, batch);
+        bucket.submitWrites(
+            writeTracer.chooseResponder(client, bucket, batch.tag(), batch.arrivalNanos()), batch);
       }
     }
   }
@@ -188,7 +195,7 @@ final class RequestDispatcher {
             client.describeCreditLimit(RequestKind.LOOKUP));
         continue;
       }
-      submitLookup(client, tag, groupId, schemaId, key, page, cost, deadlineNanos);
+      submitLookup(client, tag, groupId, schemaId, key, page, cost, nowNanos, deadlineNanos);
     }
   }
 
@@ -200,6 +207,7 @@ final class RequestDispatcher {
       byte[] key,
       @Nullable PageRange page,
       int cost,
+      long arrivalNanos,
       long deadlineNanos) {
     Caller caller = client.getCaller();
     Bucket bucket = buckets.apply(groupId);
@@ -215,12 +223,20 @@ final class RequestDispatcher {
           caller.formatDenial(Permission.READ, bucket.getTable().name()));
     } else if (bucket.isElecting()) {
       bucket.runAfterElection(
-          () -> submitLookup(client, tag, groupId, schemaId, key, page, cost, deadlineNanos));
+          () ->
+              submitLookup(
+                  client, tag, groupId, schemaId, key, page, cost, arrivalNanos, deadlineNanos));
       return;
     } else if (schemaId != bucket.getTable().schema().getId()) {
       refuseSchema(client, tag, bucket.getTable().schema(), schemaId);
     } else {
-      bucket.submitLookup(client, tag, key, page, cost, deadlineNanos);
+      bucket.submitLookup(
+          lookupTracer.chooseResponder(client, bucket, tag, arrivalNanos),
+          tag,
+          key,
+          page,
+          cost,
+          deadlineNanos);
       return;
     }
     client.finishLookup(groupId, cost);

@@ -7,6 +7,8 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -32,6 +34,12 @@ final class ResponseBuffer {
 
   private static final long DEFERRAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Waits for the next frame. */
+  interface SendListener {
+    /** Responses in {@code precedingFrame} reach the client just before those of that frame. */
+    void beforeSend(ByteWriter precedingFrame, long nowNanos);
+  }
+
   private record DeferredTask(Runnable task, Runnable onTimeout, long deadlineNanos) {}
 
   private final EventLoop loop;
@@ -41,6 +49,7 @@ final class ResponseBuffer {
   private final Consumer<ByteWriter> trailerWriter;
   private final ByteWriter frame = new ByteWriter();
   private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
+  private final List<SendListener> sendListeners = new ArrayList<>(0);
   private final Runnable flushTask = this::runScheduledFlush;
   private final Runnable resultFlushTask = this::flushResults;
   private int retainedBytes;
@@ -90,6 +99,10 @@ final class ResponseBuffer {
       loop.execute(() -> host.runAfterApplying(resultFlushTask));
     }
     return openFrame();
+  }
+
+  void addSendListener(SendListener listener) {
+    sendListeners.add(listener);
   }
 
   boolean isCongested() {
@@ -185,18 +198,35 @@ final class ResponseBuffer {
     }
     trailerWriter.accept(frame);
     if (frame.getLength() > 1) {
-      if (connection instanceof DeferringConnection shared) {
-        shared.sendDeferred(frame, intervalNanos);
-      } else {
-        connection.send(frame);
-      }
       lastSendNanos = loop.getNanoTime();
+      if (!sendListeners.isEmpty()) {
+        notifySendListeners(intervalNanos);
+      }
+      sendFrame(frame, intervalNanos);
     }
     trimFrame();
     // A client that does not read its responses must not be able to queue more of them.
     if (!readingPaused && isCongested()) {
       readingPaused = true;
       connection.setReading(false);
+    }
+  }
+
+  private void notifySendListeners(long intervalNanos) {
+    var precedingFrame = new ByteWriter();
+    precedingFrame.writeByte(FrameType.RESPONSE);
+    sendListeners.forEach(listener -> listener.beforeSend(precedingFrame, lastSendNanos));
+    sendListeners.clear();
+    if (precedingFrame.getLength() > 1) {
+      sendFrame(precedingFrame, intervalNanos);
+    }
+  }
+
+  private void sendFrame(ByteWriter content, long intervalNanos) {
+    if (connection instanceof DeferringConnection shared) {
+      shared.sendDeferred(content, intervalNanos);
+    } else {
+      connection.send(content);
     }
   }
 }

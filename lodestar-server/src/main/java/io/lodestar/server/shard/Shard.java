@@ -12,6 +12,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -129,12 +130,22 @@ public final class Shard {
             new KeyBudget(
                 memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, self.shardCount()),
                 options.maxWalBytes() / 2),
-            new RequestMetrics(loop),
-            new RequestMetrics(loop),
+            new RequestMetrics(),
+            new RequestMetrics(),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
     dispatcher =
         new RequestDispatcher(
-            loop, memory, self.shardCount(), memorySampler, this::findUndroppedBucket, wal, host);
+            loop,
+            memory,
+            self.shardCount(),
+            memorySampler,
+            this::findUndroppedBucket,
+            wal,
+            host,
+            new RequestTracer(
+                loop, RequestKind.WRITE, getWriteMetrics(), options.slowRequestLatency()),
+            new RequestTracer(
+                loop, RequestKind.LOOKUP, getLookupMetrics(), options.slowRequestLatency()));
     retention =
         new LogRetention(
             loop, wal, index, buckets.values(), memorySampler.getLogIndexes(), options);

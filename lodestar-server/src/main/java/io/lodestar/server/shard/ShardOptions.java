@@ -11,4 +11,8 @@ import java.time.Duration;
  * @param memory the budget of the node
  */
 public record ShardOptions(
-    long retainedBytes, long maxWalBytes, MemoryBudget memory, Duration sessionTimeout) {}
+    long retainedBytes,
+    long maxWalBytes,
+    MemoryBudget memory,
+    Duration sessionTimeout,
+    Duration slowRequestLatency) {}

@@ -270,7 +270,8 @@ class EvaluatorTest {
 
   private void evaluate(byte[] write) {
     entry.startSession(
-        new WriteRequestBatch(0, 0, 0, 1, 1, 0, 0, sequence, 1, write, 0, 0, Long.MAX_VALUE),
+        new WriteRequestBatch(
+            0, 0, 0, 1, 1, 0, 0, sequence, 1, write, 0, 0, /* arrivalNanos= */ 0, Long.MAX_VALUE),
         sequence++);
     boolean evaluated = false;
     while (!evaluated) {

@@ -77,8 +77,8 @@ class PrefetchTest {
             () -> SessionLimits.MAX,
             new EvaluationWorkspace(),
             new KeyBudget(memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1), Long.MAX_VALUE),
-            new RequestMetrics(loop),
-            new RequestMetrics(loop),
+            new RequestMetrics(),
+            new RequestMetrics(),
             Long.MAX_VALUE);
     BucketIndex index =
         Reflection.newProxy(
@@ -135,6 +135,7 @@ class PrefetchTest {
             array,
             0,
             array.length,
+            /* arrivalNanos= */ 0,
             Long.MAX_VALUE));
   }
 

@@ -125,10 +125,38 @@ class SessionOverlayTest {
             .getColumns());
     for (int id = 1; id <= 100_000; id++) {
       WriteRequestBatch batch =
-          new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 6000, new byte[0], 0, 0, Long.MAX_VALUE);
+          new WriteRequestBatch(
+              0,
+              0,
+              0,
+              id,
+              500,
+              0,
+              0,
+              0,
+              6000,
+              new byte[0],
+              0,
+              0,
+              /* arrivalNanos= */ 0,
+              Long.MAX_VALUE);
       if (checkBatch(batch, NOW_MICROS) != null) {
         batch =
-            new WriteRequestBatch(0, 0, 0, id, 500, 0, 0, 0, 32, new byte[0], 0, 0, Long.MAX_VALUE);
+            new WriteRequestBatch(
+                0,
+                0,
+                0,
+                id,
+                500,
+                0,
+                0,
+                0,
+                32,
+                new byte[0],
+                0,
+                0,
+                /* arrivalNanos= */ 0,
+                Long.MAX_VALUE);
       }
       assertThat(checkBatch(batch, NOW_MICROS)).isNull();
       SessionOverlay.ActiveSession active = sessions.admit(batch, entry);
@@ -201,6 +229,7 @@ class SessionOverlayTest {
         new byte[0],
         0,
         0,
+        /* arrivalNanos= */ 0,
         Long.MAX_VALUE);
   }
 

@@ -147,7 +147,20 @@ class WriteSchedulerTest {
     int length = cost - CreditRequest.OVERHEAD_BYTES;
     var batch =
         new WriteRequestBatch(
-            0, groupId, 1, 1, 1, 0, 0, 0, 1, new byte[0], 0, length, Long.MAX_VALUE);
+            0,
+            groupId,
+            1,
+            1,
+            1,
+            0,
+            0,
+            0,
+            1,
+            new byte[0],
+            0,
+            length,
+            /* arrivalNanos= */ 0,
+            Long.MAX_VALUE);
     source.addFrame(List.of(batch), cost);
     return batch;
   }

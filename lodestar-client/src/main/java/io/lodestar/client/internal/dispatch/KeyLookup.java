@@ -16,6 +16,7 @@ public final class KeyLookup extends Lookup {
   public KeyLookup(TableContext table, byte[] key, LookupCallback callback) {
     super(table, key);
     this.callback = callback;
+    trace = ClientTrace.createIfRequested(callback);
   }
 
   @Override
@@ -33,6 +34,7 @@ public final class KeyLookup extends Lookup {
     if (!markCompleted()) {
       return;
     }
+    deliverTrace();
     try {
       if (row == null) {
         callback.onNoRow(bucket);

@@ -4,6 +4,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.protocol.RequestTags;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowReader;
 import java.util.ArrayDeque;
@@ -77,7 +78,8 @@ final class LookupQueue extends BucketQueue {
       lookup.queue = this;
       lookup.encode(
           frames.getLookupFrame(),
-          target.registerLookup(lookup),
+          RequestTags.markTraced(
+              target.registerLookup(lookup), lookup.recordTransmission(frames.getSendNanos())),
           groupId,
           schemaId,
           lookup.getServerTimeoutMillis(frames.getSendNanos()));

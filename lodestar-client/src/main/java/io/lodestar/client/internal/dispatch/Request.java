@@ -1,8 +1,11 @@
 package io.lodestar.client.internal.dispatch;
 
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.TraceListener;
 import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.core.trace.RequestTrace;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,9 @@ public abstract sealed class Request permits WriteRequest, Lookup {
 
   long submissionNanos;
   long deadlineNanos;
+
+  /** Null unless the callback is a {@link TraceListener}. */
+  @Nullable ClientTrace trace;
 
   Request(TableContext table, int bucket, int length) {
     this.table = table;
@@ -66,6 +72,27 @@ public abstract sealed class Request permits WriteRequest, Lookup {
     long remainingNanos = Math.max(0, deadlineNanos - nowNanos);
     long timeoutNanos = remainingNanos - Math.min(getReserveNanos(), remainingNanos) / 2;
     return (int) Math.min(timeoutNanos / 1_000_000, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether the transmission asks for a trace. */
+  final boolean recordTransmission(long nowNanos) {
+    if (trace == null) {
+      return false;
+    }
+    trace.recordTransmission(submissionNanos, nowNanos);
+    return true;
+  }
+
+  final void recordServerTrace(RequestTrace serverTrace, long nowNanos) {
+    if (trace != null) {
+      trace.recordAnswer(serverTrace, nowNanos);
+    }
+  }
+
+  final void deliverTrace() {
+    if (trace != null) {
+      trace.deliverTrace();
+    }
   }
 
   final void fail(LodestarException failure) {

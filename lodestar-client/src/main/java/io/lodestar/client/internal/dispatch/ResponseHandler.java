@@ -5,6 +5,7 @@ import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.runtime.LatencyEstimate;
+import io.lodestar.core.trace.RequestTrace;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -150,6 +151,23 @@ final class ResponseHandler implements Responses.Handler {
       lookup.getQueue().finishTransmission(lookup);
     } else if (retriedLookups.remove(tag) instanceof PageLookup lookup) {
       lookup.getQueue().deliverPage(lookup, rows, hasMore);
+    }
+  }
+
+  @Override
+  public void onTrace(
+      RequestKind kind, long tag, long firstSequence, int count, RequestTrace trace) {
+    long nowNanos = dispatcher.getLoop().getNanoTime();
+    if (kind == RequestKind.LOOKUP) {
+      Lookup lookup = lookups.get(tag);
+      if (lookup != null) {
+        lookup.recordServerTrace(trace, nowNanos);
+      }
+    } else {
+      WriteQueue queue = dispatcher.findWriteQueue(tag);
+      if (queue != null) {
+        queue.handleTrace(firstSequence, count, trace, nowNanos);
+      }
     }
   }
 

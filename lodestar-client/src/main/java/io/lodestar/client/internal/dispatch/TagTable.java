@@ -41,6 +41,10 @@ final class TagTable<T> {
     return nextTag++;
   }
 
+  @Nullable T get(long tag) {
+    return tags[getSlot(tag)] == tag ? requests.get(getSlot(tag)) : null;
+  }
+
   @Nullable T remove(long tag) {
     T request = tags[getSlot(tag)] == tag ? requests.set(getSlot(tag), null) : null;
     count -= request == null ? 0 : 1;

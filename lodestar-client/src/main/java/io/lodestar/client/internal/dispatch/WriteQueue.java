@@ -9,9 +9,11 @@ import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.protocol.RequestTags;
 import io.lodestar.core.protocol.WriteRequestWriter;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
+import io.lodestar.core.trace.RequestTrace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -176,6 +178,7 @@ final class WriteQueue extends BucketQueue {
   void encodeRequests(ShardLink target, LinkCredit credit, RequestFrames frames) {
     long firstSequence = sendSequence;
     int count = 0;
+    boolean isTraced = false;
     int byteCount = 0;
     while (!confirmationDue && canSend() && frames.hasWriteSpace(count, byteCount)) {
       WriteRequest write = getWrite(sendSequence);
@@ -185,6 +188,7 @@ final class WriteQueue extends BucketQueue {
       }
       sendSequence++;
       write.openTransmissionCount++;
+      isTraced |= write.recordTransmission(frames.getSendNanos());
       inFlightBytes += write.getCost();
       byteCount += write.getEncodedLength();
       count++;
@@ -202,7 +206,7 @@ final class WriteQueue extends BucketQueue {
         count == 0 || getWrite(firstSequence).completed
             ? 0
             : getWrite(firstSequence).getServerTimeoutMillis(frames.getSendNanos()),
-        getTag(),
+        RequestTags.markTraced(getTag(), isTraced),
         groupId,
         table.getInfo().schema().getId(),
         sessionId,
@@ -216,6 +220,15 @@ final class WriteQueue extends BucketQueue {
       getWrite(sequence).encode(frame);
     }
     frames.recordWrites(count);
+  }
+
+  void handleTrace(long firstSequence, int count, RequestTrace trace, long nowNanos) {
+    long endSequence = Math.min(firstSequence + count, tailSequence);
+    for (long sequence = Math.max(firstSequence, headSequence);
+        sequence < endSequence;
+        sequence++) {
+      getWrite(sequence).recordServerTrace(trace, nowNanos);
+    }
   }
 
   /** Accepts the result of any transmission, since all of them get the same one. */

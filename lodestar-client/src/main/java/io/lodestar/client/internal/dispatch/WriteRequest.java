@@ -51,6 +51,7 @@ public final class WriteRequest extends Request {
             ? WriteFingerprints.NONE
             : WriteFingerprints.computeFingerprint(table.getInfo().schema(), operation);
     this.callback = callback;
+    trace = ClientTrace.createIfRequested(callback);
     this.operation = operation;
     offset = 0;
   }
@@ -65,6 +66,7 @@ public final class WriteRequest extends Request {
     idempotencyKey = null;
     fingerprint = WriteFingerprints.NONE;
     this.callback = callback;
+    trace = ClientTrace.createIfRequested(callback);
     this.batch = batch;
     this.offset = offset;
     batch.retain();
@@ -104,6 +106,7 @@ public final class WriteRequest extends Request {
 
   void complete(WriteStatus status, long offset, String error) {
     completed = true;
+    deliverTrace();
     if (status == WriteStatus.REJECTED) {
       fail(new LodestarException(ErrorCode.INVALID_ARGUMENT, error));
       return;

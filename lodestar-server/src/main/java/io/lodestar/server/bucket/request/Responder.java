@@ -4,6 +4,9 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.core.trace.RequestStage;
+import io.lodestar.core.trace.RequestTrace;
+import org.jspecify.annotations.Nullable;
 
 /** The way back to the client that sent a request. */
 public interface Responder {
@@ -26,6 +29,14 @@ public interface Responder {
 
   /** Like {@link #finishBatch}, for a lookup. */
   void finishLookup(long groupId, int cost);
+
+  /** Returns null unless the request is traced. */
+  default @Nullable RequestTrace getTrace() {
+    return null;
+  }
+
+  /** Ends a stage of the request now, if it is traced. */
+  default void endStage(RequestStage stage) {}
 
   /** Refuses and finishes a request batch. */
   default void refuseBatch(WriteRequestBatch batch, Refusal refusal, long detail, String message) {
