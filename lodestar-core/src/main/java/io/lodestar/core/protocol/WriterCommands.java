@@ -14,15 +14,20 @@ import io.lodestar.core.bytes.Bytes;
  * byte RELEASE, varint bucket, token
  * byte FIND_LATER_CHANGES, varint bucket, token, long generation, varlong checkpointId,
  *     varlong endOffset
+ * byte COMPLETE_CHECKPOINT, varint bucket, token, varlong checkpointId
+ * byte FIND_COMPLETED_CHECKPOINT, varint bucket, token, long generation
  * </pre>
  *
- * All but {@code ACQUIRE} are rejected unless the token is the bucket's current one.
+ * All but {@code ACQUIRE} and {@code FIND_COMPLETED_CHECKPOINT} are rejected unless the token is
+ * the bucket's current one.
  */
 public final class WriterCommands {
   public static final int FENCED_WRITE = 5;
   public static final int ACQUIRE = 6;
   public static final int RELEASE = 7;
   public static final int FIND_LATER_CHANGES = 8;
+  public static final int COMPLETE_CHECKPOINT = 9;
+  public static final int FIND_COMPLETED_CHECKPOINT = 10;
 
   public static final long NO_CHECKPOINT = 0;
 
@@ -78,9 +83,29 @@ public final class WriterCommands {
     output.writeVarLong(endOffset);
   }
 
+  /**
+   * Records that the table has all writes of a checkpoint of the token's generation. The bucket
+   * keeps that through later generations. {@link #NO_CHECKPOINT} removes the record.
+   */
+  public static void writeCompleteCheckpoint(
+      ByteWriter output, int bucket, WriterToken token, long checkpointId) {
+    writeHeader(output, COMPLETE_CHECKPOINT, bucket, token);
+    output.writeVarLong(checkpointId);
+  }
+
+  /**
+   * Asks for the writer's completed checkpoint. The status is {@code NOT_FOUND} if the writer is
+   * unknown. The result's offset is {@link #NO_CHECKPOINT} unless {@code generation} completed it.
+   */
+  public static void writeFindCompletedCheckpoint(
+      ByteWriter output, int bucket, WriterToken token, long generation) {
+    writeHeader(output, FIND_COMPLETED_CHECKPOINT, bucket, token);
+    output.writeLong(generation);
+  }
+
   /** Returns whether a write whose first byte is {@code kind} names a bucket instead of a key. */
   public static boolean isBucketCommand(int kind) {
-    return kind >= ACQUIRE && kind <= FIND_LATER_CHANGES;
+    return kind >= ACQUIRE && kind <= FIND_COMPLETED_CHECKPOINT;
   }
 
   public static int getBucket(byte[] command, int offset) {

@@ -41,7 +41,7 @@ import java.util.zip.CRC32C;
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
- *      WRITER_TOKEN, WRITER_CHANGES  a {@code WriterRecord}
+ *      WRITER_TOKEN, WRITER_CHANGES, WRITER_CHECKPOINT  a {@code WriterRecord}
  * </pre>
  *
  * Only entries up to format version 5 have the kinds named LEGACY, which docs/formats/bucket.md
@@ -76,6 +76,7 @@ public final class Entries {
   public static final int KEY_HORIZON = 19;
   public static final int WRITER_TOKEN = 20;
   public static final int WRITER_CHANGES = 21;
+  public static final int WRITER_CHECKPOINT = 22;
   public static final int TERM = 26;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */

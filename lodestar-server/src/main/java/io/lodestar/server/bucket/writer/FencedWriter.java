@@ -34,6 +34,11 @@ final class FencedWriter {
 
   private long maxCheckpointId = NO_CHECKPOINT;
 
+  /** The checkpoint of which the table has all writes, and the generation that took it. */
+  private long completedCheckpointId = NO_CHECKPOINT;
+
+  private long completedGeneration = WriterToken.NO_GENERATION;
+
   FencedWriter(long unrecordedEndOffset) {
     this.unrecordedEndOffset = unrecordedEndOffset;
   }
@@ -116,6 +121,15 @@ final class FencedWriter {
     attempts.put(token.subtask(), isReleased ? ~token.attempt() : token.attempt());
   }
 
+  long findCompletedCheckpointId(long checkpointGeneration) {
+    return checkpointGeneration == completedGeneration ? completedCheckpointId : NO_CHECKPOINT;
+  }
+
+  void completeCheckpoint(long checkpointId) {
+    completedGeneration = generation;
+    completedCheckpointId = checkpointId;
+  }
+
   void addChanges(WriterRecord.Changes changes) {
     if (changes.startOffset() != rangeEndOffset) {
       previousRangeEndOffset = rangeEndOffset;
@@ -145,9 +159,11 @@ final class FencedWriter {
     }
     output.writeVarInt(replacedJobs.size());
     replacedJobs.intStream().forEach(output::writeInt);
+    output.writeLong(completedGeneration);
+    output.writeVarLong(completedCheckpointId);
   }
 
-  static FencedWriter read(ByteReader input) {
+  static FencedWriter read(ByteReader input, int stateVersion) {
     var writer = new FencedWriter(input.readVarLong());
     writer.generation = input.readLong();
     writer.rangeStartOffset = input.readVarLong();
@@ -160,6 +176,10 @@ final class FencedWriter {
     }
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       writer.replacedJobs.add(input.readInt());
+    }
+    if (stateVersion >= 6) {
+      writer.completedGeneration = input.readLong();
+      writer.completedCheckpointId = input.readVarLong();
     }
     return writer;
   }

@@ -96,6 +96,22 @@ public final class WriterFence {
         checkCurrent(token);
         setToken(token, /* isReleased= */ true);
       }
+      case WriterCommands.COMPLETE_CHECKPOINT -> {
+        checkCurrent(token);
+        var record = new WriterRecord.Checkpoint(token.writerId(), input.readVarLong());
+        addResult(WriteStatus.APPLIED, 0);
+        logChanges();
+        logRecord(record);
+      }
+      case WriterCommands.FIND_COMPLETED_CHECKPOINT -> {
+        long generation = input.readLong();
+        FencedWriter writer = writers.get().find(token.writerId());
+        if (writer == null) {
+          addResult(WriteStatus.NOT_FOUND, 0);
+        } else {
+          addResult(WriteStatus.APPLIED, writer.findCompletedCheckpointId(generation));
+        }
+      }
       default ->
           findLaterChanges(
               checkCurrent(token), input.readLong(), input.readVarLong(), input.readVarLong());

@@ -39,6 +39,20 @@ sealed interface WriterRecord {
     }
   }
 
+  /** The table has all writes of this checkpoint of the writer's current generation. */
+  record Checkpoint(long writerId, long checkpointId) implements WriterRecord {
+    static Checkpoint read(ByteReader input) {
+      return new Checkpoint(input.readLong(), input.readVarLong());
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(Entries.WRITER_CHECKPOINT);
+      output.writeLong(writerId);
+      output.writeVarLong(checkpointId);
+    }
+  }
+
   /** Writes the record's kind and its fields. */
   void write(ByteWriter output);
 }

@@ -35,20 +35,24 @@ public final class WriterTable implements BucketStateModule {
 
   @Override
   public int[] getRecordKinds() {
-    return new int[] {Entries.WRITER_TOKEN, Entries.WRITER_CHANGES};
+    return new int[] {Entries.WRITER_TOKEN, Entries.WRITER_CHANGES, Entries.WRITER_CHECKPOINT};
   }
 
   @Override
   public void applyRecord(int kind, ByteReader input, AppliedEntry entry) {
     apply(
-        kind == Entries.WRITER_TOKEN
-            ? WriterRecord.Token.read(input)
-            : WriterRecord.Changes.read(input));
+        switch (kind) {
+          case Entries.WRITER_TOKEN -> WriterRecord.Token.read(input);
+          case Entries.WRITER_CHANGES -> WriterRecord.Changes.read(input);
+          default -> WriterRecord.Checkpoint.read(input);
+        });
   }
 
   public void apply(WriterRecord record) {
     switch (record) {
       case WriterRecord.Changes changes -> touchWriter(changes.writerId()).addChanges(changes);
+      case WriterRecord.Checkpoint(long writerId, long checkpointId) ->
+          touchWriter(writerId).completeCheckpoint(checkpointId);
       case WriterRecord.Token(WriterToken token, boolean isReleased) -> {
         FencedWriter writer = touchWriter(token.writerId());
         tokenCount -= writer.getSubtaskCount();
@@ -89,7 +93,7 @@ public final class WriterTable implements BucketStateModule {
     }
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       long id = input.readLong();
-      FencedWriter writer = FencedWriter.read(input);
+      FencedWriter writer = FencedWriter.read(input, stateVersion);
       writers.put(id, writer);
       tokenCount += writer.getSubtaskCount();
     }

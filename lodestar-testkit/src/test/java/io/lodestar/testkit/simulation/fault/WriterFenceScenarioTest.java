@@ -90,14 +90,7 @@ class WriterFenceScenarioTest {
   void tokensSurviveLogCutsPowerLossAndMove() {
     List.of(FIRST_ATTEMPT, SECOND_ATTEMPT).forEach(this::acquireToken);
     checkCurrent(SECOND_ATTEMPT);
-    long lastIndex = getReplica(cluster.findLeader(groupId).orElseThrow()).getLastIndex();
-    cluster.pollUntil(
-        "every log is cut",
-        () ->
-            cluster.getNodes().stream()
-                .allMatch(node -> getReplica(node).getLogStartIndex() >= lastIndex));
-    cluster.getNodes().forEach(node -> node.cutPower(false));
-    cluster.getNodes().forEach(SimulatedNode::start);
+    cutLogsAndPower();
     checkFenced(FIRST_ATTEMPT);
     checkCurrent(SECOND_ATTEMPT);
 
@@ -159,6 +152,23 @@ class WriterFenceScenarioTest {
   }
 
   @Test
+  void completedCheckpointSurvivesLogCutsPowerLossAndLaterGenerations() {
+    assertThat(findCompletedCheckpoint(GENERATION).status()).isEqualTo(WriteStatus.NOT_FOUND);
+    acquireToken(FIRST_ATTEMPT);
+    completeCheckpoint(FIRST_ATTEMPT, 7);
+    assertThat(acquireToken(NEXT_GENERATION, GENERATION)).isEqualTo(NEXT_GENERATION.generation());
+    checkCurrent(NEXT_GENERATION);
+    cutLogsAndPower();
+
+    assertThatThrownBy(() -> completeCheckpoint(FIRST_ATTEMPT, 8)).hasStackTraceContaining(FENCED);
+    assertThat(findCompletedCheckpoint(GENERATION).offset()).isEqualTo(7);
+    assertThat(findCompletedCheckpoint(NEXT_GENERATION.generation()).offset())
+        .isEqualTo(NO_CHECKPOINT);
+    completeCheckpoint(NEXT_GENERATION, NO_CHECKPOINT);
+    assertThat(findCompletedCheckpoint(GENERATION).offset()).isEqualTo(NO_CHECKPOINT);
+  }
+
+  @Test
   void rejectsTruncatedCommand() {
     assertThatThrownBy(
             () ->
@@ -166,6 +176,29 @@ class WriterFenceScenarioTest {
                     (output, _) -> output.writeBytes(new byte[] {WriterCommands.ACQUIRE, 0})))
         .hasStackTraceContaining("LodestarException");
     acquireToken(FIRST_ATTEMPT);
+  }
+
+  private void cutLogsAndPower() {
+    long lastIndex = getReplica(cluster.findLeader(groupId).orElseThrow()).getLastIndex();
+    cluster.pollUntil(
+        "every log is cut",
+        () ->
+            cluster.getNodes().stream()
+                .allMatch(node -> getReplica(node).getLogStartIndex() >= lastIndex));
+    cluster.getNodes().forEach(node -> node.cutPower(false));
+    cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  private void completeCheckpoint(WriterToken token, long checkpointId) {
+    sendCommand(
+        (output, bucket) ->
+            WriterCommands.writeCompleteCheckpoint(output, bucket, token, checkpointId));
+  }
+
+  private Result findCompletedCheckpoint(long generation) {
+    return sendCommand(
+        (output, bucket) ->
+            WriterCommands.writeFindCompletedCheckpoint(output, bucket, FIRST_ATTEMPT, generation));
   }
 
   private void checkCurrent(WriterToken token) {
