@@ -1,6 +1,10 @@
 # An asynchronous lookup join reorders a key's changes when it is rescaled
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+A Lodestar sink refuses an asynchronous operator on updates (`RetractionIT.asynchronousLookupOfUpdatesIsRefused`). The reordering of inserts, and of rows for another connector's sink, is reclassified as the engine's own: `EngineBehaviorIT.rescalingReordersAsynchronousCallsOfOneKey` shows it without a Lodestar table.
+
+The rest of this file describes release 0.3.0.
 
 - **Found by** the random query test of the Flink connector.
 - **Symptom:** With `lookup.async`, a savepoint with lookups in flight is resumed with a higher parallelism. The sink ends with an earlier value of the key than the source has.

@@ -1,6 +1,10 @@
 # After `add-column`, an earlier release's savepoint is read with swapped columns
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+State from before 0.3.0 is refused, and so is another `pipeline.vertex-description-mode`. See [saved state](flink-saved-state.md) and `RecoveryIT.otherVertexDescriptionModeIsRefused`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the clients and connectors. It is the remainder of [a fixed bug](bug-flink-add-column-swaps-restored-columns.md), and has the same symptom.
 

@@ -1,6 +1,10 @@
 # A statement set cannot resume after a column is added to its sink
 
-Status: open.
+Status: reclassified. Outcome: refused.
+
+The added column gives the statement another plan, whose state is refused by rule. The refusal is unchanged, so this is reclassified and not fixed. With the sink's earlier columns, the job resumes: `UnsafeOptionsIT.savepointNeedsTheEarlierColumnsOfItsSink`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink fixes, also in build 4e0750cc. Statements name their columns and delete mode, and write a catalog table. After `add-column`, the job does not start from its savepoint. No row is wrong.
 

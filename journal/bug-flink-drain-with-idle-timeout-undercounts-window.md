@@ -1,6 +1,10 @@
 # A drain with an idle timeout writes too low a count for the last window
 
-Status: open.
+Status: reclassified. Outcome: the engine's own.
+
+A drain closes the windows without waiting for an idle subtask of any source. `EngineBehaviorIT.endOfOneSubtaskClosesWindowsWithoutTheRowsOfIdleSubtask` shows it without a Lodestar table.
+
+The rest of this file describes release 0.3.0.
 
 - **Found by** an independent tester (a model) of the [fix for drains of idle sources](bug-flink-drain-of-idle-source-drops-open-windows.md).
 - **Symptom:** A tumbling window job with four idle subtasks and no recent checkpoint was drained, and wrote 93 to 130 instead of 200. Build 4e0750cc wrote 51.

@@ -1,6 +1,10 @@
 # A query with ON CONFLICT keeps deleted rows after an expression is edited
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+The state of an edited plan is refused. See [saved state](flink-saved-state.md) and `UnsafeOptionsIT.materializerThatResumesWithEditedExpressionIsRefused`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink fixes, also in build 4e0750cc. One `INSERT ... UNION ALL ... ON CONFLICT DO DEDUPLICATE` resumed a savepoint with `amount * 2` instead of `amount`. Deleted rows stayed. Joins have the same fault.
 

@@ -1,6 +1,10 @@
 # An idle Flink watermark assigner closes all windows if a subtask has no bucket
 
-Status: open for an assigner that is not chained to the source.
+Status: reclassified. Outcome: the engine's own.
+
+SQL jobs no longer have such an assigner, because `scan.watermark-pushdown` is gone. In the DataStream API, any source subtask that finishes beside idle ones closes all windows. `EngineBehaviorIT.endOfOneSubtaskClosesWindowsWithoutTheRowsOfIdleSubtask` shows it without a Lodestar table.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by the developer (a model) of the [fix for the source's own watermarks](bug-flink-idle-source-closes-all-windows.md), by reading, and then reproduced in an integration test. A job with `'scan.watermark-pushdown' = 'false'` and `table.exec.source.idle-timeout` reads one bucket with two subtasks. With a timeout of 1 ms, it emitted neither of its two windows, with no error. With one subtask they are right. A DataStream strategy with idleness had the same fault.
 

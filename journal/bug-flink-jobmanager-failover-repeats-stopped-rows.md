@@ -1,6 +1,10 @@
 # After a JobManager failover, a resumed job writes the stopped job's last rows again
 
-Status: open.
+Status: fixed. Outcome: right.
+
+Each bucket keeps the writer's completed checkpoint through later generations, so a resumed job finds it after any failover. See [saved state](flink-saved-state.md). `SinkRecoveryIT.jobManagerFailoverBeforeFirstCheckpointKeepsUpdatesThatFollowedTheStop` failed before, and passes unchanged.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the connectors. An aggregate stopped with a savepoint, a service updated its 100 rows, and the job resumed. The JobManager was killed after the first checkpoint, and the job overwrote all updates.
 

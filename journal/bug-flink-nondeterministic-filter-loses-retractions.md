@@ -1,6 +1,10 @@
 # A filter on the current time loses retractions
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+A filter of updates on the time or a random number is refused. See [plan admission](flink-plan-admission.md) and `UnsafeOptionsIT.filterOnCurrentTimeIsRefused`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the connectors, by reading, and then reproduced. A row passes `WHERE t > NOW()`, expires, and is deleted. It stays in the sink. So did a quarter of the deleted rows with `RAND() < 0.5`.
 

@@ -1,6 +1,10 @@
 # A Flink filter with a null timestamp constant cannot be planned
 
-Status: open.
+Status: reclassified. Outcome: the engine's own.
+
+`EngineBehaviorIT.filterWithNullTimestampFailsPlanningForAnySourceWithFilterPushdown` shows it without a Lodestar table.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by seed 1045 of the random Flink comparison. `explainSql` threw a `NullPointerException` for a filter on a computed column.
 

@@ -1,6 +1,10 @@
 # After a restore of unaligned state, a union of joins can lose an updated row
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+A union of updates needs Flink's materializer and aligned exactly-once checkpoints, with which it is right. See [plan admission](flink-plan-admission.md), `PlanAdmissionIT.refusesSettingsThatLoseOrRepeatRetractions` and `RetractionIT.resumedUnionOfJoinsKeepsRowsThatOvertakeRetractions`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by the developer (a model) of the [fix for reordered updates](bug-flink-union-of-joins-loses-updated-rows.md), as its remainder, and reproduced in a unit test. A union of parallel joins with `table.exec.sink.upsert-materialize` = `NONE` restores the state of a job with no or `AT_LEAST_ONCE` checkpoints. A row is lost if its join key changes, the written values stay the same, and the new row overtakes the retraction. It is also lost if the join key changes twice, and the last row overtakes the one before it.
 

@@ -1,6 +1,10 @@
 # An earlier release's savepoint has retracted rows, which return after a delete
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+State without a fingerprint is refused if the plan has a materializer. See [saved state](flink-saved-state.md) and `RecoveryIT.savepointsOfPreviousReleaseResumeUnlessTheSinkHoldsRows`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by a developer (a model), on real processes with the strategies `LEGACY` and `MAP`. Under build 4e0750cc, a join with `ON CONFLICT` selects the metadata timestamp, and a row is updated. After the upgrade the row is deleted, and the sink returns to its value before the update. Rows without such an update are deleted.
 

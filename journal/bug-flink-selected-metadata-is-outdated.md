@@ -1,6 +1,10 @@
 # A selected offset or timestamp can be that of an earlier change
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+The metadata `offset` and `timestamp` of updates cannot pass a join or a materializer. See [plan admission](flink-plan-admission.md) and `SinkRecoveryIT.unionThatSelectsOffsetIsRefused`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by seed 101 of the random Flink comparison, whose timing is not seeded. A join selected the offset, and a key ended with 456 instead of 515.
 

@@ -1,6 +1,10 @@
 # An earlier release's savepoint is refused if the job reads a watermarked table twice
 
-Status: open.
+Status: reclassified. Outcome: refused.
+
+State from before 0.3.0 is refused by rule, and the option for its plan is gone. A job resumes its own savepoint: `RecoveryIT.resumesSavepointOfSharedScanWithWatermark`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink connector's fixes. A self-join, a union and a statement set of build 4e0750cc got "Cannot map checkpoint/savepoint state".
 

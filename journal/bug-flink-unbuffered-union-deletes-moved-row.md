@@ -1,6 +1,10 @@
 # A statement set that keeps the plan of `none` deletes a row that moves between its statements
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+Two statements with updates cannot write the same columns. See [plan admission](flink-plan-admission.md) and `UnsafeOptionsIT.unbufferedStatementsOfOneSinkAreRefused`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink fixes. Two filters write one table with `sink.buffering` = `none`, and resume a savepoint of build 4e0750cc. Of 40 rows that then moved between them, 16 were deleted.
 

@@ -1,6 +1,10 @@
 # After a lost retraction, a delete restores an outdated row of a Flink union
 
-Status: open with exactly-once checkpoints, `ON CONFLICT DO DEDUPLICATE`, a state TTL or a temporal join, and otherwise fixed.
+Status: fixed. Outcome: refused.
+
+Each cause of a lost retraction is refused: a state TTL, a temporal or lookup join, and a filter on the time. See [plan admission](flink-plan-admission.md), `RetractionIT.unionOfLookupJoinsIsRefused` and `PlanAdmissionIT.refusesStateTtlOfHint`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink fixes. A union or statement set had a lookup join or a filter on the time. A row was updated after its match was deleted or after it had expired, and was then deleted. The sink returned to the value from before the update.
 

@@ -1,6 +1,10 @@
 # A Flink union stores every row of an insert-only branch
 
-Status: open with exactly-once checkpoints, and for a branch with a regular join, aggregate or Top-N. Otherwise fixed.
+Status: fixed. Outcome: refused.
+
+The sink no longer stores a union's rows, and refuses `table.exec.sink.upsert-materialize` = `NONE` for updates. See [plan admission](flink-plan-admission.md) and `PlanAdmissionIT.refusesSettingsThatLoseOrRepeatRetractions`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink fixes. An insert-only branch overwrote 10 keys, with `table.exec.sink.upsert-materialize` = `NONE` and no checkpoints. The job slowed from 40,000 to 1,600 rows/s within 48 s.
 

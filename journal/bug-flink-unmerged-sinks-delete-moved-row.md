@@ -1,6 +1,10 @@
 # Separate sinks of one table delete a row that moves between their statements
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+A table has one sink with updates in a job, unless the columns are disjoint. See [plan admission](flink-plan-admission.md) and `UnsafeOptionsIT.separateSinksOfOneTableAreRefused`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by a developer (a model), from a tester's lead. A statement set has a join and a filter that write one table. A row moves from the join's result to the filter's, and is deleted.
 

@@ -1,6 +1,10 @@
 # A savepoint without key pruning can be refused if a source has finished
 
-Status: open.
+Status: reclassified. Outcome: refused.
+
+State from before 0.3.0 is refused by rule, and the planner no longer reads savepoints. A job resumes its own savepoint: `RecoveryIT.resumesOwnSavepointWithFinishedSourcesThatHaveDifferentOptions`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by a developer (a model) while fixing [the opposite case](bug-flink-own-savepoint-loses-key-pruning.md). It concerns a job with a key filter and a finished source that descends from a savepoint of 0.2.0: its later savepoints, and the first if all its Lodestar sources have finished.
 

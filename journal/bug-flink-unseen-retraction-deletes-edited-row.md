@@ -1,6 +1,10 @@
 # The retraction of an unseen row deletes the row of another, edited statement
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+Such a statement set is refused, and so is the state of an edited union. See [saved state](flink-saved-state.md) and `UnsafeOptionsIT.unionWithSourceFromLatestThatResumesWithEditedBranchIsRefused`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by a developer (a model), by reading. Two statements of one sink read different tables, one without a snapshot. The other writes a key, and is edited. After the resumption, the first retracts a row of that key that precedes the job. The key is deleted.
 

@@ -1,6 +1,10 @@
 # An inner lookup join keeps a row whose match was deleted first
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+An inner lookup join of updates is refused unless Flink stores its matches. A left join is right, also without chaining. See [plan admission](flink-plan-admission.md), `UnsafeOptionsIT.innerLookupJoinOfUpdatesIsRefused` and `RetractionIT.unchainedLeftLookupJoinRetractsMatchThatWasDeleted`.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink connector. A product is deleted, and then an order that had matched it. The order stays in the sink.
 

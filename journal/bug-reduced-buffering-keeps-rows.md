@@ -1,6 +1,10 @@
 # A sink with less buffering than its query needs keeps wrong rows
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+Updates that pass a shuffle need checkpoints, and the buffering that waits for them. See [plan admission](flink-plan-admission.md), `UnsafeOptionsIT.joinThatBuffersOnlyRetractionsIsRefused` and `PlanAdmissionIT.onlySingleChainAndBoundedQueryNeedNoCheckpoints`.
+
+The rest of this file describes release 0.3.0.
 
 - **Found by** a developer (a model), and at first documented as a limit.
 - **Symptom:** With `sink.buffering` = `none`, a row that loses its match in a lookup join stays in the sink. With `retractions`, a row of a failed attempt stays if the replay looks up another value. A job without checkpoints shows the second case with `auto` too.

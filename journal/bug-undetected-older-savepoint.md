@@ -1,6 +1,10 @@
 # A sink does not revert its later rows for some older savepoints
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+State from before 0.3.0 is refused. See [saved state](flink-saved-state.md) and `RecoveryIT.savepointsOfEarlierReleasesAreRefused`.
+
+The rest of this file describes release 0.3.0.
 
 - **Found by** the developer (a model) of the [rollback](bug-resumed-savepoint-keeps-join-rows.md).
 - **Symptom:** A job resumes from a savepoint that is not its newest state, and the rows that it wrote later are not reverted. Those that the replay does not write or retract stay. It happens if an earlier release took the savepoint, or if 256 other sinks have evicted the writer from a bucket.

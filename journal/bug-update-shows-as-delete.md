@@ -1,6 +1,10 @@
 # Without progress markers, an update can show as a delete
 
-Status: open.
+Status: fixed. Outcome: refused.
+
+Updates without progress markers need aligned checkpoints, and asynchronous SQL operators and temporal joins of updates are refused (`RetractionIT.inputWithoutMarkersOrCheckpointsIsRefused`). One case is reclassified as inherent: another connector's source or a DataStream operator emits a retraction, and the new row only after a checkpoint and `request-timeout`. Until then the sink's input equals that of a delete, which it must apply.
+
+The rest of this file describes release 0.3.0.
 
 **Found** by an independent tester (a model) of the Flink connector. In a job with a `WATERMARK` clause and no checkpoints, a lookup that took 12 s showed an update as a delete and an insert.
 

@@ -9,12 +9,16 @@ import java.util.function.BiFunction;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 
 /**
- * Writes checkpoint state in {@code formatVersion}, and reads every version from 1 up to it.
+ * Writes checkpoint state in {@code formatVersion}, and reads every version from {@code
+ * minVersion}, which release 0.3.0 wrote.
  *
  * @param reader takes the version of its input
  */
 public record StateSerializer<T>(
-    int formatVersion, BiConsumer<T, ByteWriter> writer, BiFunction<Integer, ByteReader, T> reader)
+    int minVersion,
+    int formatVersion,
+    BiConsumer<T, ByteWriter> writer,
+    BiFunction<Integer, ByteReader, T> reader)
     implements SimpleVersionedSerializer<T> {
   @Override
   public int getVersion() {
@@ -30,9 +34,20 @@ public record StateSerializer<T>(
 
   @Override
   public T deserialize(int version, byte[] bytes) throws IOException {
-    if (version < 1 || version > formatVersion) {
+    if (version < minVersion) {
+      throw new InvalidJobStateException(
+          "the state has format version %d, from before Lodestar 0.3.0; run the job without its state, into an empty table"
+              .formatted(version),
+          null);
+    }
+    if (version > formatVersion) {
       throw new IOException(
-          "the state has format version " + version + "; expected 1.." + formatVersion);
+          "the state has format version "
+              + version
+              + "; expected "
+              + minVersion
+              + ".."
+              + formatVersion);
     }
     return reader.apply(version, new ByteReader(bytes));
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
+import java.util.UUID;
 import org.apache.flink.table.api.DataTypes;
 import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.LocalZonedTimestampType;

@@ -2,6 +2,7 @@ package io.lodestar.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -44,6 +46,9 @@ public final class FlinkCluster implements AutoCloseable {
 
   public static final Map<String, String> ADAPTIVE_SCHEDULER =
       Map.of("jobmanager.scheduler", "adaptive");
+
+  /** How Flink refuses a savepoint whose job had other operators. */
+  static final String UNMAPPED_STATE = "Cannot map checkpoint/savepoint state";
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
@@ -115,7 +120,7 @@ public final class FlinkCluster implements AutoCloseable {
 
   /** As after a heartbeat timeout, the JobManager replaces the task without its knowledge. */
   public static void reportFailureToJobManager(RuntimeContext task) throws Exception {
-    Environment environment = TaskEnvironments.getEnvironment(task);
+    Environment environment = FlinkInternals.getEnvironment(task);
     var gateway =
         (JobMasterGateway)
             FieldUtils.readField(environment.getGlobalAggregateManager(), "jobMasterGateway", true);
@@ -128,7 +133,7 @@ public final class FlinkCluster implements AutoCloseable {
 
   /** The task writes its current record and no later one, as if it learned of its cancellation. */
   public static void cancelAfterCurrentRecord(RuntimeContext task) {
-    TaskEnvironments.getEnvironment(task)
+    FlinkInternals.getEnvironment(task)
         .getMainMailboxExecutor()
         .execute(
             () -> {
@@ -253,6 +258,15 @@ public final class FlinkCluster implements AutoCloseable {
     Polling.waitUntil(
         "the job has failed", TIMEOUT, () -> getGraph(job).getState() == JobStatus.FAILED);
     return getGraph(job).getFailureInfo().getExceptionAsString();
+  }
+
+  /** Flink reports some failures of a restore to the submitter, and others as the job's. */
+  String waitForFailure(Callable<JobID> submitter) {
+    try {
+      return waitForFailure(submitter.call());
+    } catch (Exception e) {
+      return Throwables.getStackTraceAsString(e);
+    }
   }
 
   private AccessExecutionGraph getGraph(JobID job) {

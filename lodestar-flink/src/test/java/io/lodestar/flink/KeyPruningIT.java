@@ -3,7 +3,6 @@ package io.lodestar.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.source.EnumeratorState;
 import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
@@ -68,16 +67,6 @@ class KeyPruningIT {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-null-timestamp-fails-planning",
-      symptom = "timestampString. is null")
-  void plansFilterWithNullTimestamp() {
-    String query = "SELECT v FROM k_timestamp WHERE YEAR(CASE WHEN v > 1 THEN k END) = 2027";
-
-    assertThat(streaming.explainSql(query)).contains("TableSourceScan");
-  }
-
-  @Test
   void readsAllBucketsIfOtherKeysCanMatch() {
     assertThatThrownBy(() -> collectValues(batch, "SELECT v FROM k_int WHERE k = -7 OR v = 2", 9))
         .hasStackTraceContaining("PAR1");
@@ -108,9 +97,9 @@ class KeyPruningIT {
     assertThat(
             source
                 .withBucketKeys(Map.of("k", List.of(8)))
-                .restoreEnumerator(null, serializer.deserialize(2, new byte[] {1, 0}))
+                .restoreEnumerator(null, serializer.deserialize(5, new byte[] {1, 0, 0, 0}))
                 .snapshotState(2))
-        .as("the state of all buckets, in format version 2")
+        .as("the state of all buckets, in format version 5")
         .isEqualTo(new EnumeratorState(true, List.of(), ""));
   }
 

@@ -1,33 +1,29 @@
 package io.lodestar.flink;
 
 import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.TableSpec;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.api.common.typeinfo.Types;
-import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
-import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(600)
 class RecoveryIT {
   /** Savepoints of jobs that had read the first 20 rows of {@link #createRows} from the table. */
-  private static final Path FIXTURES = Path.of("src/test/fixtures/0.2.0");
+  private static final Path FIXTURES = Path.of("src/test/fixtures");
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String COLUMNS = "id INT, units BIGINT";
@@ -51,7 +47,10 @@ class RecoveryIT {
       "INSERT INTO sold SELECT sku, store, SUM(units), MAX(id) FROM sales GROUP BY sku, store HAVING SUM(units) > 0";
 
   private static final String UNION_BRANCH = "SELECT -id, 1 FROM timed_events";
-  private static final String UNMAPPED_STATE = "Cannot map checkpoint/savepoint state";
+  private static final String KEEP_ROWS = "/*+ OPTIONS('sink.keep-existing-rows' = 'true') */";
+
+  private static final Map<String, String> IGNORE_UNMAPPED_STATE =
+      Map.of("execution.state-recovery.ignore-unclaimed-state", "true");
 
   @TempDir private Path directory;
   private TestCluster cluster;
@@ -93,7 +92,9 @@ class RecoveryIT {
   @Test
   void jobFailsWithoutRestartsIfAnyOfItsTablesIsCreatedAgain() {
     String statement =
-        "INSERT INTO stock_copy SELECT s.id, COALESCE(p.units, s.units) FROM (SELECT *, PROCTIME() now FROM stock) s"
+        "INSERT INTO stock_copy "
+            + KEEP_ROWS
+            + " SELECT s.id, COALESCE(p.units, s.units) FROM (SELECT *, PROCTIME() now FROM stock) s"
             + " LEFT JOIN packs FOR SYSTEM_TIME AS OF s.now p ON p.id = s.id";
     cluster.createTable("packs", COLUMNS, "id");
     for (String table : List.of("packs", "stock_copy", "stock")) {
@@ -117,8 +118,10 @@ class RecoveryIT {
     String savepoint = flink.stopWithSavepoint(job, false);
 
     cluster.client.getAdmin().restoreTable("restored", "stock", null, 0);
-    assertThat(
-            flink.waitForFailure(resumeJob(COPY.replace("FROM stock", "FROM restored"), savepoint)))
+    var environment = cluster.createEnvironment(flink.getSettings(createResumeSettings(savepoint)));
+    environment.executeSql(
+        "CREATE TEMPORARY TABLE stock WITH ('table' = 'restored') LIKE restored");
+    assertThat(flink.waitForFailure(FlinkCluster.submitJob(environment, COPY)))
         .contains("the job belongs to table " + stock.getInfo().uuid());
     recreateTable("stock_copy");
     assertThat(flink.waitForFailure(resumeJob(COPY, savepoint)))
@@ -127,7 +130,7 @@ class RecoveryIT {
 
   @Test
   void jobFailsIfEpochBeganBelowItsOffsets() throws Exception {
-    cluster.createTable("filter_result", COLUMNS, "id");
+    createFixtureSink("watermark");
     createRows(1).forEach(stock::upsertRow);
     JobID job = startJob(COPY, CHECKPOINTS);
     cluster.waitForRows("stock_copy", Set.copyOf(createRows(1)));
@@ -148,10 +151,12 @@ class RecoveryIT {
     flink.startTaskManager();
 
     assertThat(flink.waitForFailure(job)).contains("was recovered after the loss of replicas");
-    assertThat(flink.waitForFailure(resumeFixture("filter", "", "")))
+    assertThat(
+            flink.waitForFailure(
+                resumeFixture("0.3.0", "watermark", KEEP_ROWS, IGNORE_UNMAPPED_STATE)))
         .contains("was recovered after the loss of replicas");
 
-    JobID newJob = startJob(COPY, Map.of());
+    JobID newJob = startJob(COPY.replace("(id", KEEP_ROWS + " (id"), Map.of());
     cluster.waitForRows("stock_copy", Set.copyOf(createRows(40)));
     resumeJob(COPY, flink.stopWithSavepoint(newJob, false));
     stock.upsertRow(createRow(40, 40));
@@ -181,92 +186,91 @@ class RecoveryIT {
   }
 
   @Test
-  void resumesSavepointsOfEarlierRelease() throws Exception {
+  void savepointsOfPreviousReleaseResumeUnlessTheSinkHoldsRows() throws Exception {
     createRows(20).forEach(stock::upsertRow);
     Row added = createRow(20, 1);
     stock.upsertRow(added);
 
-    checkFixtureWrites("filter", "", "", added);
-    checkFixtureWrites("aggregate", "", "", createRow(0, 91));
-    for (String lookupHint : List.of("", "/*+ OPTIONS('lookup.async' = 'true') */")) {
-      checkFixtureWrites("lookup", "/*+ OPTIONS('sink.buffering' = 'none') */", lookupHint, added);
+    checkFixtureWrites("filter", "", Map.of(), added);
+    checkFixtureWrites("aggregate", "", Map.of(), createRow(0, 91));
+    for (String fixture : List.of("buffered", "materializer")) {
+      createFixtureSink(fixture);
+      assertThat(flink.waitForFailure(resumeFixture("0.3.0", fixture, "", Map.of())))
+          .contains("has no fingerprint of their plan");
+      assertThat(cluster.scanRows(fixture + "_result")).isEmpty();
     }
   }
 
+  /** That release had an operator after such a source, so only the source keeps its id. */
   @Test
-  void resumesSavepointsOfPlansWithoutPushdown() throws Exception {
+  void savepointOfPreviousReleaseWithWatermarkResumesOnlyItsSource() throws Exception {
     createRows(20).forEach(stock::upsertRow);
-    Row added = createRow(20, 1);
-    stock.upsertRow(added);
+    stock.upsertRow(createRow(20, 1));
 
-    checkFixtureWrites("key_filter", "/*+ OPTIONS('sink.buffering' = 'none') */", "", added);
-    checkFixtureWrites("watermark", "", "", added);
+    checkFixtureWrites("watermark", KEEP_ROWS, IGNORE_UNMAPPED_STATE, createRow(20, 1));
+
+    assertThat(flink.waitForFailure(() -> resumeFixture("0.3.0", "watermark", "", Map.of())))
+        .contains(FlinkCluster.UNMAPPED_STATE);
   }
 
+  /** The setting keeps Flink from refusing those whose operators have changed. */
   @Test
-  @ExpectedFailure(bug = "undetected-older-savepoint", symptom = "the rows after the rollback")
-  void savepointOfEarlierReleaseRevertsLaterResults() throws Exception {
+  void savepointsOfEarlierReleasesAreRefused() {
     createRows(21).forEach(stock::upsertRow);
-    cluster.createTable("aggregate_result", COLUMNS, "id");
-    JobID job = resumeFixture("aggregate", "", "", CHECKPOINTS);
-    cluster.waitForRows("aggregate_result", Set.of(createRow(0, 110)));
-    flink.stopWithSavepoint(job, false);
-
-    flink.waitUntilRunning(resumeFixture("aggregate", "", "", FlinkCluster.MANUAL_CHECKPOINTS));
-
-    assertThat(cluster.scanRows("aggregate_result")).as("the rows after the rollback").isEmpty();
+    for (String fixture : List.of("filter", "aggregate", "watermark")) {
+      createFixtureSink(fixture);
+      assertThat(
+              flink.waitForFailure(
+                  () -> resumeFixture("0.2.0", fixture, "", IGNORE_UNMAPPED_STATE)))
+          .contains("from before Lodestar 0.3.0");
+      assertThat(cluster.scanRows(fixture + "_result")).isEmpty();
+    }
+    List.of("key_filter", "lookup").forEach(this::createFixtureSink);
+    assertThat(flink.waitForFailure(() -> resumeFixture("0.2.0", "key_filter", "", Map.of())))
+        .contains(FlinkCluster.UNMAPPED_STATE);
+    assertThatThrownBy(() -> resumeFixture("0.2.0", "lookup", "", Map.of()))
+        .hasMessageContaining("Use a LEFT lookup join");
   }
 
   @Test
   void resumesOwnSavepointAfterKeyFilteredSourcesHaveFinished() {
-    checkResumesWithFinishedSources("", "");
-  }
-
-  /** The option gives the first job the plan of one that has resumed from release 0.2.0. */
-  @Test
-  void resumesUnprunedSavepointAfterKeyFilteredSourcesHaveFinished() {
-    checkResumesWithFinishedSources(", 'scan.key-pruning' = 'false'", "");
+    checkResumesWithFinishedSources("");
   }
 
   @Test
-  @ExpectedFailure(bug = "flink-unpruned-savepoint-with-finished-source", symptom = UNMAPPED_STATE)
-  void resumesUnprunedSavepointWithFinishedSourcesThatHaveDifferentOptions() {
+  void resumesOwnSavepointWithFinishedSourcesThatHaveDifferentOptions() {
     checkResumesWithFinishedSources(
-        ", 'scan.key-pruning' = 'false'",
         "JOIN thresholds /*+ OPTIONS('scan.bounded' = 'true', 'request-timeout' = '1min') */ t ON t.id = s.id");
   }
 
-  /** The option gives the first job the plan of earlier releases. */
   @Test
-  void resumesSavepointOfSharedScanWithoutWatermarkPushdown() {
-    JobID job = resumeSharedScan(UNION_BRANCH);
+  void filterOnWatermarkIsRefused() {
+    cluster.createTable("events", COLUMNS + ", created_at TIMESTAMP", "id");
 
-    String savepoint = flink.stopWithSavepoint(job, false);
-
-    flink.waitUntilRunning(
-        startSharedScan(UNION_BRANCH, "", Map.of("execution.state-recovery.path", savepoint)));
+    assertThatThrownBy(
+            () ->
+                startSharedScan(
+                    UNION_BRANCH + " WHERE created_at > CURRENT_WATERMARK(created_at)",
+                    CHECKPOINTS))
+        .hasMessageContaining("differs between a row and its retraction");
   }
 
-  @Test
-  void resumesSavepointOfSharedScanWithLimit() {
-    flink.waitUntilRunning(resumeSharedScan(UNION_BRANCH + " ORDER BY units DESC LIMIT 3"));
-  }
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        " ORDER BY units DESC LIMIT 3",
+        " UNION ALL SELECT -id, SUM(units) FROM timed_events GROUP BY id, TUMBLE(created_at, INTERVAL '1' HOUR)"
+      })
+  void resumesSavepointOfSharedScanWithWatermark(String suffix) {
+    Table events = cluster.createTable("events", COLUMNS + ", created_at TIMESTAMP", "id");
+    String savepoint =
+        flink.stopWithSavepoint(startSharedScan(UNION_BRANCH + suffix, CHECKPOINTS), false);
+    events.upsertRow(createRow(1, 5).withValue("created_at", Instant.EPOCH));
 
-  @Test
-  void planWithoutWatermarkPushdownIsRefusedIfFilterUsesWatermark() {
-    JobID job =
-        resumeSharedScan(UNION_BRANCH + " WHERE created_at > CURRENT_WATERMARK(created_at)");
+    startSharedScan(UNION_BRANCH + suffix, createResumeSettings(savepoint));
 
-    assertThat(flink.waitForFailure(job)).contains("set 'scan.watermark-pushdown' = 'true'");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "flink-shared-watermark-scan-refuses-savepoint", symptom = UNMAPPED_STATE)
-  void resumesSavepointOfSharedScanWithEventTimeWindow() {
-    flink.waitUntilRunning(
-        resumeSharedScan(
-            UNION_BRANCH
-                + " UNION ALL SELECT -id, SUM(units) FROM timed_events GROUP BY id, TUMBLE(created_at, INTERVAL '1' HOUR)"));
+    cluster.waitForRows("stock_copy", Set.of(createRow(1, 5), createRow(-1, 1)));
   }
 
   @ParameterizedTest
@@ -276,14 +280,14 @@ class RecoveryIT {
         "INSERT INTO sold SELECT sku, store, units * 2, id FROM sales ORDER BY units DESC, id LIMIT 3 ON CONFLICT DO DEDUPLICATE"
       })
   void savepointIsRefusedIfAddedColumnReordersState(String statement) {
-    String savepoint = stopAndAddSalesColumn(statement, Map.of());
+    String savepoint = stopAndAddSalesColumn(statement);
 
     assertThat(flink.waitForFailure(resumeJob(statement, savepoint)))
-        .contains("declare the job's source tables with the columns that they had");
+        .containsAnyOf(
+            "declare the job's source tables with the columns that they had",
+            "declare its tables with their earlier columns");
 
-    var environment =
-        cluster.createEnvironment(
-            flink.getSettings(Map.of("execution.state-recovery.path", savepoint)));
+    var environment = cluster.createEnvironment(flink.getSettings(createResumeSettings(savepoint)));
     environment.executeSql(
         """
         CREATE TEMPORARY TABLE sales (id INT PRIMARY KEY NOT ENFORCED, store INT NOT NULL, sku INT NOT NULL, units INT NOT NULL)
@@ -299,120 +303,51 @@ class RecoveryIT {
         "INSERT INTO sold SELECT sku, MIN(store), SUM(units), MAX(id) FROM sales GROUP BY sku HAVING SUM(units) > 0 ON CONFLICT DO DEDUPLICATE"
       })
   void savepointResumesIfAddedColumnReordersOnlyTheScan(String statement) {
-    checkDeletesSale(resumeJob(statement, stopAndAddSalesColumn(statement, Map.of())));
+    checkDeletesSale(resumeJob(statement, stopAndAddSalesColumn(statement)));
   }
 
-  /** With this description mode, the first job stores no column order, like earlier releases. */
+  /** With this mode, the source could not store the column order of its consumers. */
   @Test
-  @ExpectedFailure(
-      bug = "flink-added-column-reorders-old-state",
-      symptom = "the rows after the delete")
-  void savepointWithoutColumnOrderResumesAfterColumnIsAdded() {
-    String savepoint =
-        stopAndAddSalesColumn(
-            SALES_BY_SKU, Map.of("pipeline.vertex-description-mode", "CASCADING"));
-
-    JobID job = resumeJob(SALES_BY_SKU, savepoint);
-
-    checkDeletesSale(job);
+  void otherVertexDescriptionModeIsRefused() {
+    assertThatThrownBy(
+            () -> startJob(COPY, Map.of("pipeline.vertex-description-mode", "CASCADING")))
+        .hasStackTraceContaining("need the default pipeline.vertex-description-mode");
   }
 
   @Test
-  void unionDeletesReplayedRowWithAtLeastOnceCheckpoints() {
-    var settings = new HashMap<>(CHECKPOINTS);
-    settings.put("execution.checkpointing.mode", "AT_LEAST_ONCE");
-    checkUnionDeletesReplayedRow(settings);
-  }
+  void jobWithoutStateIsRefusedRowsOfEarlierRun() throws Exception {
+    createRows(2).forEach(stock::upsertRow);
+    JobID job = startJob(COPY, Map.of());
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(2)));
+    flink.stopWithSavepoint(job, false);
+    stock.deleteRow(Row.of("id", 1));
+    stock.upsertRow(createRow(2, 2));
 
-  /** Flink does not align the savepoints of such a job. */
-  @Test
-  void unionDeletesReplayedRowWithoutPeriodicCheckpoints() {
-    checkUnionDeletesReplayedRow(new HashMap<>());
-  }
+    assertThat(flink.waitForFailure(startJob(COPY, Map.of())))
+        .contains("set 'sink.keep-existing-rows' = 'true'");
+    assertThat(cluster.scanRows("stock_copy")).isEqualTo(Set.copyOf(createRows(2)));
 
-  @Test
-  void resumedUnionDeletesReplayedRowWithAtLeastOnceCheckpoints() {
-    var settings = new HashMap<>(CHECKPOINTS);
-    settings.put("execution.checkpointing.mode", "AT_LEAST_ONCE");
-    checkResumedUnionDeletesReplayedRow(settings);
+    startJob(COPY.replace("(id", KEEP_ROWS + " (id"), Map.of());
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(3)));
   }
 
   @Test
-  void resumedUnionDeletesReplayedRowWithoutPeriodicCheckpoints() {
-    checkResumedUnionDeletesReplayedRow(new HashMap<>());
-  }
+  void jobWithoutStateIsRefusedValuesInItsOwnColumns() {
+    cluster.createTable("priced", COLUMNS + ", price INT", "id").upsertRow(createRow(0, 1));
 
-  /** The stream repeats an insert, as the replay after a checkpoint without alignment does. */
-  private void checkUnionDeletesReplayedRow(Map<String, String> settings) {
-    settings.put("table.exec.sink.upsert-materialize", "NONE");
-    settings.put("parallelism.default", "1");
-    var environment =
-        (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
-    var changes =
-        Stream.of(RowKind.INSERT, RowKind.INSERT, RowKind.DELETE)
-            .map(kind -> org.apache.flink.types.Row.ofKind(kind, 1, 1L));
-    environment.createTemporaryView(
-        "replayed",
-        environment.fromChangelogStream(
-            environment
-                .execEnv()
-                .fromData(
-                    Stream.concat(changes, Stream.of(org.apache.flink.types.Row.of(2, 2L)))
-                        .toList(),
-                    Types.ROW(Types.INT, Types.LONG))));
-    JobID job =
-        FlinkCluster.submitJob(
-            environment,
-            "INSERT INTO stock_copy SELECT * FROM replayed UNION ALL SELECT * FROM stock");
-    Polling.waitUntil(
-        "the job has written the last row",
-        TIMEOUT,
-        () -> cluster.scanRows("stock_copy").contains(createRow(2, 2)));
+    JobID job = startJob(COPY.replace("stock_copy", "priced"), Map.of());
 
-    flink.stopWithSavepoint(job, true);
-
-    assertThat(cluster.scanRows("stock_copy")).containsExactly(createRow(2, 2));
-  }
-
-  /**
-   * Ids 10 and 11 give the same row. The resumed job thus repeats an insert, as the replay after a
-   * checkpoint without alignment does.
-   */
-  private void checkResumedUnionDeletesReplayedRow(Map<String, String> settings) {
-    settings.put("table.exec.sink.upsert-materialize", "NONE");
-    settings.put("parallelism.default", "1");
-    Table replayed =
-        cluster.client.createTable(
-            TableSpec.of("replayed", Schema.parse(COLUMNS, "id")).withBucketCount(1));
-    String statement =
-        "INSERT INTO stock_copy SELECT id / 10, units FROM replayed UNION ALL SELECT * FROM stock";
-    replayed.upsertRow(createRow(10, 1));
-    JobID firstJob = startJob(statement, settings);
-    cluster.waitForRows("stock_copy", Set.of(createRow(1, 1)));
-    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(firstJob, false));
-
-    replayed.upsertRow(createRow(11, 1));
-    replayed.deleteRow(Row.of("id", 11));
-    replayed.upsertRow(createRow(20, 2));
-    JobID job = startJob(statement, settings);
-    Polling.waitUntil(
-        "the job has written the last row",
-        TIMEOUT,
-        () -> cluster.scanRows("stock_copy").contains(createRow(2, 2)));
-
-    flink.stopWithSavepoint(job, true);
-
-    assertThat(cluster.scanRows("stock_copy")).containsExactly(createRow(2, 2));
+    assertThat(flink.waitForFailure(job)).contains("would never delete");
   }
 
   /** Returns the savepoint of a job that has written the result of one sale. */
-  private String stopAndAddSalesColumn(String statement, Map<String, String> settings) {
+  private String stopAndAddSalesColumn(String statement) {
     cluster
         .createTable(
             "sales", "id INT, store INT NOT NULL, sku INT NOT NULL, units INT NOT NULL", "id")
         .upsertRow(createSale(101));
     cluster.createTable("sold", "sku INT, store INT, units INT, last_id INT", "sku", "store");
-    JobID job = startJob(statement, settings);
+    JobID job = startJob(statement, CHECKPOINTS);
     waitForSoldSku(101);
     String savepoint = flink.stopWithSavepoint(job, false);
     cluster.client.getAdmin().addColumn("sales", Column.parse("note STRING"));
@@ -441,22 +376,14 @@ class RecoveryIT {
     return Row.of("id", 1).withValue("store", 7).withValue("sku", sku).withValue("units", 50);
   }
 
-  private JobID resumeSharedScan(String branch) {
-    cluster.createTable("events", COLUMNS + ", created_at TIMESTAMP", "id");
-    String savepoint =
-        flink.stopWithSavepoint(
-            startSharedScan(branch, ", 'scan.watermark-pushdown' = 'false'", Map.of()), false);
-    return startSharedScan(branch, "", Map.of("execution.state-recovery.path", savepoint));
-  }
-
-  private JobID startSharedScan(String branch, String options, Map<String, String> settings) {
+  private JobID startSharedScan(String branch, Map<String, String> settings) {
     var environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.executeSql(
         """
         CREATE TEMPORARY TABLE timed_events (id INT PRIMARY KEY NOT ENFORCED, units BIGINT,
           created_at TIMESTAMP(3), WATERMARK FOR created_at AS created_at - INTERVAL '5' SECOND)
-        WITH ('connector' = 'lodestar', 'table' = 'events', 'servers' = '%s' %s)"""
-            .formatted(cluster.processes.getServers(), options));
+        WITH ('connector' = 'lodestar', 'table' = 'events', 'servers' = '%s')"""
+            .formatted(cluster.processes.getServers()));
     return FlinkCluster.submitJob(
         environment,
         """
@@ -465,7 +392,7 @@ class RecoveryIT {
             .formatted(branch));
   }
 
-  private void checkResumesWithFinishedSources(String firstJobOptions, String join) {
+  private void checkResumesWithFinishedSources(String join) {
     String statement =
         """
         INSERT INTO stock_copy SELECT s.id, s.units FROM stock s %s,
@@ -475,7 +402,7 @@ class RecoveryIT {
             .formatted(join);
     createRows(5).forEach(cluster.createTable("thresholds", COLUMNS, "id")::upsertRow);
     createRows(5).forEach(stock::upsertRow);
-    JobID job = startJob(statement.replace("'true'", "'true'" + firstJobOptions), CHECKPOINTS);
+    JobID job = startJob(statement, CHECKPOINTS);
     cluster.waitForRows("stock_copy", Set.of(createRow(1, 1), createRow(2, 2)));
     flink.waitUntilTasksFinish(job, "thresholds");
     var settings = new HashMap<>(CHECKPOINTS);
@@ -487,66 +414,76 @@ class RecoveryIT {
     cluster.waitForRows("stock_copy", Set.of(createRow(2, 2)));
   }
 
-  private void checkFixtureWrites(String fixture, String sinkHint, String lookupHint, Row expected)
+  private void checkFixtureWrites(
+      String fixture, String sinkHint, Map<String, String> settings, Row expected)
       throws IOException {
-    cluster.createTable(fixture + "_result", COLUMNS, "id");
-    JobID job = resumeFixture(fixture, sinkHint, lookupHint);
+    createFixtureSink(fixture);
+    JobID job = resumeFixture("0.3.0", fixture, sinkHint, settings);
     cluster.waitForRows(fixture + "_result", Set.of(expected));
     flink.stopWithSavepoint(job, false);
-    cluster.client.getAdmin().dropTable(fixture + "_result");
   }
 
-  private JobID resumeFixture(String fixture, String sinkHint, String lookupHint)
-      throws IOException {
-    return resumeFixture(fixture, sinkHint, lookupHint, Map.of());
+  /** The table is empty, and has at least the offsets that a fixture's sink had written. */
+  private void createFixtureSink(String fixture) {
+    Table sink = cluster.createTable(fixture + "_result", COLUMNS, "id");
+    createRows(20).forEach(sink::upsertRow);
+    IntStream.range(0, 20).forEach(id -> sink.deleteRow(Row.of("id", id)));
   }
 
-  /** No new table can have the UUID in a fixture, so a copy of the fixture gets the table's. */
+  /** No new table can have the UUID in a fixture, so a copy of the fixture gets the tables'. */
   private JobID resumeFixture(
-      String fixture, String sinkHint, String lookupHint, Map<String, String> overrides)
+      String release, String fixture, String sinkHint, Map<String, String> overrides)
       throws IOException {
-    byte[] metadata = Files.readAllBytes(FIXTURES.resolve(fixture).resolve("_metadata"));
-    Path ownUuidFile = FIXTURES.resolve(fixture).resolve("table-uuid.txt");
-    Path uuidFile = Files.exists(ownUuidFile) ? ownUuidFile : FIXTURES.resolve("table-uuid.txt");
-    byte[] oldUuid = encodeUuid(UUID.fromString(Files.readString(uuidFile).strip()));
-    byte[] newUuid = encodeUuid(stock.getInfo().uuid());
-    for (int offset; (offset = Bytes.indexOf(metadata, oldUuid)) >= 0; ) {
-      System.arraycopy(newUuid, 0, metadata, offset, newUuid.length);
-    }
+    Path source = FIXTURES.resolve(release).resolve(fixture);
+    byte[] metadata = Files.readAllBytes(source.resolve("_metadata"));
+    replaceUuid(metadata, source.resolveSibling("table-uuid.txt"), stock);
+    replaceUuid(metadata, source.resolve("table-uuid.txt"), stock);
+    replaceUuid(
+        metadata, source.resolve("sink-uuid.txt"), cluster.client.openTable(fixture + "_result"));
     Path savepoint = Files.createTempDirectory(directory, fixture);
     Files.write(savepoint.resolve("_metadata"), metadata);
     var settings = new HashMap<>(overrides);
-    settings.put("execution.state-recovery.path", savepoint.toUri().toString());
+    settings.putAll(createResumeSettings(savepoint.toUri().toString()));
     return startJob(
         "INSERT INTO %s_result %s %s"
-            .formatted(
-                fixture,
-                sinkHint,
-                Files.readString(FIXTURES.resolve(fixture).resolve("query.sql"))
-                    .replace(" FOR SYSTEM_TIME", lookupHint + " FOR SYSTEM_TIME")),
+            .formatted(fixture, sinkHint, Files.readString(source.resolve("query.sql"))),
         settings);
   }
 
-  private static byte[] encodeUuid(UUID uuid) {
+  private static void replaceUuid(byte[] metadata, Path uuidFile, Table table) throws IOException {
+    if (!Files.exists(uuidFile)) {
+      return;
+    }
+    List<byte[]> oldForms = encodeUuid(UUID.fromString(Files.readString(uuidFile).strip()));
+    List<byte[]> newForms = encodeUuid(table.getInfo().uuid());
+    for (int form = 0; form < oldForms.size(); form++) {
+      for (int offset; (offset = Bytes.indexOf(metadata, oldForms.get(form))) >= 0; ) {
+        System.arraycopy(newForms.get(form), 0, metadata, offset, newForms.get(form).length);
+      }
+    }
+  }
+
+  /** Returns the binary form, and the text form of a position. */
+  private static List<byte[]> encodeUuid(UUID uuid) {
     var output = new ByteWriter();
     StateSerializer.writeUuid(uuid, output);
-    return output.toByteArray();
+    return List.of(output.toByteArray(), uuid.toString().getBytes(UTF_8));
   }
 
   private JobID startJob(String statement, Map<String, String> settings) {
     var environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.executeSql(
         """
-        CREATE TEMPORARY TABLE timed_stock (id INT PRIMARY KEY NOT ENFORCED, units BIGINT,
+ CREATE TEMPORARY TABLE timed_stock (id INT PRIMARY KEY NOT ENFORCED, units BIGINT,
           seen AS TO_TIMESTAMP_LTZ(units, 3), WATERMARK FOR seen AS seen)
-        WITH ('connector' = 'lodestar', 'table' = 'stock', 'servers' = '%s', 'scan.watermark-pushdown' = 'false')
+        WITH ('connector' = 'lodestar', 'table' = 'stock', 'servers' = '%s')
         """
             .formatted(cluster.processes.getServers()));
     return FlinkCluster.submitJob(environment, statement);
   }
 
   private JobID resumeJob(String statement, String savepoint) {
-    return startJob(statement, Map.of("execution.state-recovery.path", savepoint));
+    return startJob(statement, createResumeSettings(savepoint));
   }
 
   private void recreateTable(String name) {
@@ -591,5 +528,11 @@ class RecoveryIT {
 
   private static Row createRow(int id, long units) {
     return Row.of("id", id).withValue("units", units);
+  }
+
+  private static Map<String, String> createResumeSettings(String savepoint) {
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("execution.state-recovery.path", savepoint);
+    return settings;
   }
 }

@@ -3,18 +3,17 @@ package io.lodestar.flink;
 import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
 import static io.lodestar.flink.FlinkCluster.submitJob;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.change.ChangeType;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.flink.plan.UnsupportedPlanException;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
@@ -27,13 +26,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.streaming.api.datastream.AsyncDataStream;
+import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.async.AsyncFunction;
+import org.apache.flink.streaming.api.functions.async.ResultFuture;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
@@ -68,9 +72,14 @@ class RetractionIT {
   private static final Duration UPDATE_DELAY = Duration.ofMillis(1500);
 
   private static final Map<String, String> UNMATERIALIZED_SETTINGS =
-      Map.of("parallelism.default", "2", "table.exec.sink.upsert-materialize", "NONE");
+      Map.of("table.exec.sink.upsert-materialize", "NONE");
+
+  private static final String DEDUPLICATE = " ON CONFLICT DO DEDUPLICATE";
+  private static final String INNER_LOOKUP = "Use a LEFT lookup join";
 
   private static final AtomicInteger READ_ROW_COUNT = new AtomicInteger();
+
+  private static final AtomicInteger OVERTAKING_ROW_COUNT = new AtomicInteger();
 
   private static TestCluster cluster;
   private static int testIndex;
@@ -94,6 +103,28 @@ class RetractionIT {
     }
   }
 
+  private static final class DelayRow implements AsyncFunction<RowData, RowData> {
+    @Override
+    public void asyncInvoke(RowData row, ResultFuture<RowData> result) {
+      var unused =
+          (row.getInt(1) == DELAYED_SKU ? delayEnd : CompletableFuture.completedFuture(true))
+              .thenRun(() -> result.complete(List.of(row)));
+    }
+  }
+
+  /**
+   * Returns its argument, and blocks its task at {@link #DELAYED_SKU} until the test ends the
+   * delay.
+   */
+  public static final class BlockValue extends ScalarFunction {
+    public Integer eval(Integer sku) {
+      if (sku == DELAYED_SKU) {
+        delayEnd.join();
+      }
+      return sku;
+    }
+  }
+
   /** Takes a value from each side of a join, so that the planner evaluates it after the join. */
   public static final class RecordResult extends ScalarFunction {
     public Integer eval(Integer leftSku, Integer rightSku) {
@@ -111,6 +142,8 @@ class RetractionIT {
     public Integer eval(Integer leftSku, Integer rightSku) {
       if (leftSku == DELAYED_SKU) {
         delayEnd.join();
+      } else if (leftSku == OVERTAKING_SKU) {
+        OVERTAKING_ROW_COUNT.incrementAndGet();
       }
       return rightSku;
     }
@@ -168,6 +201,7 @@ class RetractionIT {
     joinedDelayedSku = new CompletableFuture<>();
     readLastSku = new CompletableFuture<>();
     READ_ROW_COUNT.set(0);
+    OVERTAKING_ROW_COUNT.set(0);
     delaysOnlyFirstSubtask = false;
     sink = "sink" + ++testIndex;
     cluster.createTable(sink, "id INT, sku INT", "id");
@@ -184,13 +218,13 @@ class RetractionIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT id, p.sku FROM orders o JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.sku = o.sku",
+        "SELECT id, p.sku FROM orders o LEFT JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.sku = o.sku WHERE o.sku < 3",
         "SELECT id, sku FROM orders, UNNEST(ARRAY[1, 2]) AS known(k) WHERE k = sku ON CONFLICT DO DEDUPLICATE",
         "SELECT id, MAX(sku) FROM (SELECT id + 0 * sku id, sku FROM orders WHERE sku < 3) GROUP BY id",
         "SELECT id, p.sku FROM orders o JOIN products p ON p.sku = o.sku ON CONFLICT DO DEDUPLICATE"
       })
   void deletesOnlyRowsThatLoseTheirMatch(String query) {
-    startJob(query, Map.of());
+    startJob(query, CHECKPOINTS);
     cluster.waitForRows(sink, createOrders(1));
 
     createOrders(2).forEach(orders::upsertRow);
@@ -207,7 +241,7 @@ class RetractionIT {
     substitutes.upsertRow(Row.of("sku", 1).withValue("substitute", 7));
     startJob(
         "SELECT id, MAX(substitute) FROM orders o JOIN substitutes FOR SYSTEM_TIME AS OF o.now s ON s.sku = o.sku GROUP BY id",
-        Map.of("table.optimizer.non-deterministic-update.strategy", "TRY_RESOLVE"));
+        addCheckpoints("table.optimizer.non-deterministic-update.strategy", "TRY_RESOLVE"));
     cluster.waitForRows(sink, createOrders(7));
 
     substitutes.deleteRow(Row.of("sku", 1));
@@ -231,8 +265,15 @@ class RetractionIT {
   }
 
   @Test
-  void rescalingDuringAsynchronousLookupOfUpdatesIsRefused() throws Exception {
-    Set<Row> expected = updateFirstOrderRepeatedly();
+  void asynchronousLookupOfUpdatesIsRefused() {
+    checkRefused(formatAsynchronousLookupJoin(), CHECKPOINTS, "Remove 'lookup.async'");
+  }
+
+  @Test
+  void rescalingDuringAsynchronousLookupOfUpdatesIsRefusedBeforeOtherConnectorsSink()
+      throws Exception {
+    sink = "foreign_sink";
+    var unused = updateFirstOrderRepeatedly();
     String query = formatAsynchronousLookupJoin();
     JobID firstJob = startJob(query, Map.of("parallelism.default", "1"));
     readLastSku.get();
@@ -244,10 +285,10 @@ class RetractionIT {
     delayEnd.complete(true);
 
     assertThat(flink.waitForFailure(job)).contains("resume with parallelism 1");
-    checkFinalRows(
+    flink.stopWithSavepoint(
         startJob(
             query, Map.of("parallelism.default", "1", "execution.state-recovery.path", savepoint)),
-        expected);
+        true);
   }
 
   @Test
@@ -259,42 +300,37 @@ class RetractionIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "async-lookup-reorders-on-rescaling", symptom = "the rows after rescaling")
-  void updateAfterRescalingDoesNotOvertakeInsertInFlight() throws Exception {
+  void updateAfterRescalingFailsInsteadOfOvertakingInsertInFlight() throws Exception {
     JobID job = rescaleDuringLookupOfInserts();
-    Set<Row> expected = createOrders(1);
 
-    expected.forEach(orders::upsertRow);
-    // This returns early only if an update overtakes the delayed insert of its key.
-    boolean unused =
-        Polling.pollUntil(
-            Duration.ofMinutes(2),
-            () -> !Sets.intersection(cluster.scanRows(sink), expected).isEmpty());
+    createOrders(1).forEach(orders::upsertRow);
     delayEnd.complete(true);
-    flink.stopWithSavepoint(job, true);
 
-    assertThat(cluster.scanRows(sink))
-        .as("the rows after rescaling")
-        .isEqualTo(cluster.scanRows(orders.getInfo().name()));
+    assertThat(flink.waitForFailure(job)).contains("was updated or deleted");
   }
 
   @Test
   void savepointWithLookupsInFlightResumesOnlyAsynchronously() throws Exception {
-    Set<Row> expected = updateFirstOrderRepeatedly();
-    String asyncQuery = formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */");
+    orders = cluster.createTable("inserted_orders" + testIndex, "id INT, sku INT", "id");
+    createOrders(DELAYED_SKU).stream().limit(1).forEach(orders::upsertRow);
+    String query =
+        formatDelayedLookupJoin("%s")
+            .replace("'earliest'", "'earliest', 'scan.insert-only' = 'true'");
+    String asyncQuery = query.formatted("/*+ OPTIONS('lookup.async' = 'true') */");
     String savepoint = takeSavepointDuringLookup(asyncQuery);
     delayEnd.complete(true);
     var settings = Map.of("parallelism.default", "1", "execution.state-recovery.path", savepoint);
 
-    assertThat(flink.waitForFailure(startJob(formatDelayedLookupJoin(""), settings)))
+    assertThat(flink.waitForFailure(startJob(query.formatted(""), settings)))
         .contains("resume with 'lookup.async' = 'true'");
-    checkFinalRows(startJob(asyncQuery, settings), expected);
+    checkFinalRows(startJob(asyncQuery, settings), cluster.scanRows(orders.getInfo().name()));
   }
 
   @Test
   void lateUpdateExposesNoDeleteAcrossCheckpointsFailoverAndRescaling() throws Exception {
-    String query = "SELECT id, delay_value(sku) FROM orders WHERE sku < 3";
-    JobID job = startJob(query, CHECKPOINTS);
+    checkRefused(
+        "SELECT id, delay_value(sku) FROM orders WHERE sku < 3", CHECKPOINTS, "is asynchronous");
+    JobID job = startAsynchronousCopy(CHECKPOINTS);
     cluster.waitForRows(sink, createOrders(1));
 
     Row updated = Row.of("id", 1).withValue("sku", DELAYED_SKU);
@@ -307,7 +343,7 @@ class RetractionIT {
     var settings = new HashMap<>(CHECKPOINTS);
     settings.put("parallelism.default", "3");
     settings.put("execution.state-recovery.path", savepoint);
-    flink.completeCheckpoint(startJob(query, settings));
+    flink.completeCheckpoint(startAsynchronousCopy(settings));
     waitDuringDelay();
     assertThat(cluster.scanRows(sink)).isEqualTo(createOrders(1));
     delayEnd.complete(true);
@@ -348,8 +384,14 @@ class RetractionIT {
   }
 
   @Test
-  void inputWithoutMarkersOrCheckpointsHoldsDeleteForRequestTimeout() throws Exception {
-    startDelayedReplacement(Duration.ofMinutes(10));
+  void inputWithoutMarkersOrCheckpointsIsRefused() {
+    assertThatThrownBy(() -> startDelayedReplacement(Map.of()))
+        .hasMessageContaining("need aligned exactly-once checkpoints");
+  }
+
+  @Test
+  void inputWithoutMarkersHoldsDeleteBeyondRequestTimeout() throws Exception {
+    startDelayedReplacement(CHECKPOINTS);
     waitDuringDelay();
     delayEnd.complete(true);
 
@@ -358,70 +400,47 @@ class RetractionIT {
   }
 
   @Test
-  void temporalJoinUpdateAcrossAlignedCheckpointsDeletesNoRow() {
+  void temporalJoinRunsOnlyWithInsertsOnItsLeft() {
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(CHECKPOINTS));
-    environment.getConfig().set("parallelism.default", "1");
     Table timedOrders = createTimedTable(environment, "timed_orders");
     Table rates = createTimedTable(environment, "timed_rates");
-    IntStream.range(0, 3).forEach(id -> rates.upsertRow(createTimedRow(id, 0)));
-    rates.upsertRow(createTimedRow(99, 99));
-    timedOrders.upsertRow(createTimedRow(0, 10));
-    timedOrders.upsertRow(createTimedRow(1, 16));
-    timedOrders.upsertRow(createTimedRow(2, 20));
-    JobID job =
-        submitJob(
-            environment,
-            """
-            INSERT INTO %s /*+ OPTIONS('request-timeout' = '10min') */
-            SELECT o.id, o.sku + r.sku FROM timed_orders o
-            JOIN timed_rates FOR SYSTEM_TIME AS OF o.event_time r ON o.id = r.id
-            ON CONFLICT DO DEDUPLICATE"""
-                .formatted(sink));
-    waitForSinkRow(createTimedRow(0, 10));
+    String statement =
+        "INSERT INTO "
+            + sink
+            + " SELECT o.id, o.sku + r.sku FROM timed_orders %s o JOIN timed_rates FOR SYSTEM_TIME AS OF o.event_time r ON o.id = r.id";
+    assertThatThrownBy(() -> submitJob(environment, statement.formatted("") + DEDUPLICATE))
+        .hasMessageContaining("can have discarded the version");
+    environment.getConfig().set("parallelism.default", "1");
+    rates.upsertRow(Row.of("id", 0).withValue("sku", 1));
+    rates.upsertRow(Row.of("id", 0).withValue("sku", 2));
+    timedOrders.upsertRow(Row.of("id", 0).withValue("sku", 10));
+    List.of(rates, timedOrders)
+        .forEach(table -> table.upsertRow(Row.of("id", 99).withValue("sku", 99)));
 
-    // Each watermark releases one other order, and the first also the update's before-image.
-    timedOrders.upsertRow(createTimedRow(0, 24));
-    waitForSinkRow(createTimedRow(1, 16));
-    flink.completeCheckpoint(job);
-    timedOrders.upsertRow(createTimedRow(50, 26));
-    waitForSinkRow(createTimedRow(2, 20));
-    flink.completeCheckpoint(job);
-    timedOrders.upsertRow(createTimedRow(51, 40));
+    submitJob(environment, statement.formatted("/*+ OPTIONS('scan.insert-only' = 'true') */"));
 
-    waitForSinkRow(createTimedRow(0, 24));
-    assertThat(readChangeTypes()).doesNotContain(ChangeType.DELETE);
+    cluster.waitForRows(sink, Set.of(Row.of("id", 0).withValue("sku", 12)));
   }
 
   @Test
-  @ExpectedFailure(bug = "update-shows-as-delete", symptom = "a row vanished during its update")
-  void inputWithoutMarkersOrCheckpointsHoldsDeleteBeyondRequestTimeout() throws Exception {
-    startDelayedReplacement(Duration.ofSeconds(3));
-
-    assertThat(
-            Polling.pollUntil(
-                Duration.ofMinutes(1), () -> cluster.scanRows(sink).size() < ORDER_COUNT))
-        .as("a row vanished during its update")
-        .isFalse();
+  void leftLookupJoinRetractsMatchThatWasDeleted() {
+    checkRetractionOfDeletedMatch("LEFT", Map.of());
   }
 
   @Test
-  void lookupJoinRetractsMatchThatWasDeleted() {
-    checkRetractionOfDeletedMatch(Map.of());
+  void unchainedLeftLookupJoinRetractsMatchThatWasDeleted() {
+    checkRetractionOfDeletedMatch("LEFT", Map.of("pipeline.operator-chaining.enabled", "false"));
   }
 
   @Test
-  @ExpectedFailure(bug = "lookup-keeps-deleted-match", symptom = "the rows of the deleted orders")
-  void unchainedLookupJoinRetractsMatchThatWasDeleted() {
-    checkRetractionOfDeletedMatch(Map.of("pipeline.operator-chaining.enabled", "false"));
-  }
-
-  @Test
-  @ExpectedFailure(bug = "lookup-keeps-deleted-match", symptom = "the rows of the deleted orders")
-  void lookupJoinWithLookedUpSinkKeyRetractsMatchThatWasDeleted() {
+  void lookupJoinWithLookedUpSinkKeyIsRefused() {
     sink = "composite_key_sink" + testIndex;
     cluster.createTable(sink, "id INT, sku INT", "id", "sku");
 
-    checkRetractionOfDeletedMatch(Map.of());
+    String query =
+        "SELECT id, p.sku FROM orders o %s JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.sku = o.sku";
+    checkRefused(query.formatted("INNER"), CHECKPOINTS, INNER_LOOKUP);
+    checkRefused(query.formatted("LEFT"), CHECKPOINTS, "the sink's primary key depends on");
   }
 
   @Test
@@ -431,8 +450,11 @@ class RetractionIT {
 
   /** The sink gets the second update's row, and then the first one's row and its retraction. */
   @Test
-  void unionOfJoinsKeepsUpdatedRowsWithoutCheckpoints() {
-    JobID job = startJob(createDelayedUnionOfJoins(), UNMATERIALIZED_SETTINGS);
+  void unionOfJoinsKeepsRowsThatOvertakeRetractions() {
+    String query = createDelayedUnionOfJoins();
+    checkRefused(query, UNMATERIALIZED_SETTINGS, "without Flink's materializer");
+    checkRefused(query, Map.of(), "need aligned exactly-once checkpoints");
+    JobID job = startJob(query, CHECKPOINTS);
     cluster.waitForRows(sink, createOrders(1));
 
     createOrders(DELAYED_SKU).forEach(orders::upsertRow);
@@ -441,26 +463,23 @@ class RetractionIT {
   }
 
   @Test
-  void unionDeletesRowAfterLostRetractionWithoutCheckpoints() {
-    checkDeleteAfterLostRetraction(Map.of());
+  void unionOfLookupJoinsIsRefused() {
+    String branch =
+        "SELECT id, p.sku FROM orders o JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.sku = o.sku WHERE MOD(id, 2) = ";
+    String query = branch + "0 UNION ALL " + branch + "1" + DEDUPLICATE;
+
+    List.of(CHECKPOINTS, UNMATERIALIZED_SETTINGS)
+        .forEach(settings -> checkRefused(query, settings, INNER_LOOKUP));
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-union-restores-outdated-row",
-      symptom = "the rows of deleted orders")
-  void unionDeletesRowAfterLostRetractionWithCheckpoints() {
-    checkDeleteAfterLostRetraction(CHECKPOINTS);
-  }
-
-  @Test
-  void resumedUnionOfJoinsKeepsUpdatedRowsWithoutCheckpoints() {
+  void resumedUnionOfJoinsKeepsRowsThatOvertakeRetractions() {
     String query = createDelayedUnionOfJoins();
     createOrders(DELAYED_SKU).forEach(orders::upsertRow);
     delayEnd.complete(true);
-    JobID firstJob = startJob(query, UNMATERIALIZED_SETTINGS);
+    JobID firstJob = startJob(query, CHECKPOINTS);
     cluster.waitForRows(sink, createOrders(DELAYED_SKU));
-    var settings = new HashMap<>(UNMATERIALIZED_SETTINGS);
+    var settings = new HashMap<>(CHECKPOINTS);
     settings.put("execution.state-recovery.path", flink.stopWithSavepoint(firstJob, false));
     delayEnd = new CompletableFuture<>();
 
@@ -469,12 +488,11 @@ class RetractionIT {
 
   @Test
   void lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted() {
-    checkRetractionOfDeletedMatch(
-        Map.of(
-            "table.optimizer.non-deterministic-update.strategy",
-            "TRY_RESOLVE",
-            "table.exec.sink.upsert-materialize",
-            "FORCE"));
+    var settings =
+        addCheckpoints("table.optimizer.non-deterministic-update.strategy", "TRY_RESOLVE");
+    settings.put("table.exec.sink.upsert-materialize", "FORCE");
+
+    checkRetractionOfDeletedMatch("INNER", settings);
   }
 
   @ParameterizedTest
@@ -503,7 +521,7 @@ class RetractionIT {
     orders.upsertRow(Row.of("id", 0).withValue("sku", DELAYED_SKU));
     JobID job =
         startJob(
-            "SELECT record_result(o.sku, f.sku), o.sku FROM orders o JOIN offers%d FOR SYSTEM_TIME AS OF o.now f ON f.id = o.id ON CONFLICT DO DEDUPLICATE"
+            "SELECT record_result(o.sku, f.sku), o.sku FROM (SELECT *, PROCTIME() now FROM orders%1$d /*+ OPTIONS('scan.insert-only' = 'true') */) o JOIN offers%1$d FOR SYSTEM_TIME AS OF o.now f ON f.id = o.id"
                 .formatted(testIndex),
             Map.of(
                 "execution.checkpointing.interval",
@@ -565,7 +583,7 @@ class RetractionIT {
     delayEnd.complete(true);
     JobID job =
         startJob(
-            "SELECT o.id, record_result(o.sku, f.sku) FROM (SELECT id, delay_value(sku) sku FROM orders) o"
+            "SELECT o.id, record_result(o.sku, f.sku) FROM (SELECT id, block_value(sku) sku FROM orders) o"
                 + " JOIN "
                 + offers.getInfo().name()
                 + " f ON f.id = o.id AND f.sku = o.sku ON CONFLICT DO DEDUPLICATE",
@@ -593,53 +611,22 @@ class RetractionIT {
     checkFinalRows(job, Set.of(stable));
   }
 
-  /** The source has one bucket and the job one subtask, so the last order follows the delete. */
-  private void checkDeleteAfterLostRetraction(Map<String, String> checkpointSettings) {
-    Table skus = cluster.createTable("skus" + testIndex, "sku INT", "sku");
-    IntStream.of(1, 2).forEach(sku -> skus.upsertRow(Row.of("sku", sku)));
-    orders =
-        cluster.client.createTable(
-            TableSpec.of("serial_orders" + testIndex, Schema.parse("id INT, sku INT", "id"))
-                .withBucketCount(1));
-    String branch =
-        "SELECT id, s.sku FROM orders o JOIN skus%d FOR SYSTEM_TIME AS OF o.now s ON s.sku = o.sku WHERE MOD(id, 2) = "
-            .formatted(testIndex);
-    var settings = new HashMap<>(checkpointSettings);
-    settings.putAll(UNMATERIALIZED_SETTINGS);
-    settings.put("parallelism.default", "1");
-    Row order = Row.of("id", 0).withValue("sku", 1);
-    orders.upsertRow(order);
-    JobID job = startJob(branch + "0 UNION ALL " + branch + "1", settings);
-    cluster.waitForRows(sink, Set.of(order));
-    skus.deleteRow(Row.of("sku", 1));
-    orders.upsertRow(order.withValue("sku", 2));
-    cluster.waitForRows(sink, Set.of(order.withValue("sku", 2)));
-
-    orders.deleteRow(Row.of("id", 0));
-    Row lastOrder = Row.of("id", 2).withValue("sku", 2);
-    orders.upsertRow(lastOrder);
-    Polling.waitUntil(
-        "the last order is joined",
-        Duration.ofMinutes(2),
-        () -> cluster.scanRows(sink).contains(lastOrder));
-    flink.stopWithSavepoint(job, true);
-
-    assertThat(cluster.scanRows(sink)).as("the rows of deleted orders").containsExactly(lastOrder);
-  }
-
   private static String createDelayedUnionOfJoins() {
     Table skus = cluster.createTable("skus" + testIndex, "sku INT", "sku");
     IntStream.of(1, DELAYED_SKU, OVERTAKING_SKU).forEach(sku -> skus.upsertRow(Row.of("sku", sku)));
     String branch =
         "SELECT id, delay_result(o.sku, s.sku) FROM orders o JOIN skus%d s ON s.sku = o.sku WHERE MOD(id, 2) = "
             .formatted(testIndex);
-    return branch + "0 UNION ALL " + branch + "1";
+    return branch + "0 UNION ALL " + branch + "1" + DEDUPLICATE;
   }
 
   private void checkUpdatesThatOvertakeRetractions(JobID job) {
     Set<Row> expected = createOrders(OVERTAKING_SKU);
     expected.forEach(orders::upsertRow);
-    cluster.waitForRows(sink, expected);
+    Polling.waitUntil(
+        "the join has emitted the overtaking rows",
+        Duration.ofMinutes(2),
+        () -> OVERTAKING_ROW_COUNT.get() >= ORDER_COUNT);
     delayEnd.complete(true);
     flink.stopWithSavepoint(job, true);
 
@@ -656,15 +643,14 @@ class RetractionIT {
     String branch =
         "SELECT id, substitute FROM orders o JOIN skus%d s ON s.sku = o.sku WHERE MOD(id, 2) = "
             .formatted(testIndex);
-    var settings = new HashMap<>(checkpointSettings);
-    settings.put("table.exec.sink.upsert-materialize", "NONE");
+
     // An update of an existing order during the job could lose the row for which round 0 waits.
     IntStream.range(0, rowCount)
         .mapToObj(id -> Row.of("id", id).withValue("sku", id % skuCount))
         .map(row -> orders.writeAsync(Write.upsert(row)))
         .toList()
         .forEach(CompletableFuture::join);
-    JobID job = startJob(branch + "0 UNION ALL " + branch + "1", settings);
+    JobID job = startJob(branch + "0 UNION ALL " + branch + "1" + DEDUPLICATE, checkpointSettings);
 
     // The second round updates all rows, and its new rows follow the updates in every bucket.
     for (int round = 0; round < 2; round++) {
@@ -692,15 +678,15 @@ class RetractionIT {
         .isEmpty();
   }
 
-  private void checkRetractionOfDeletedMatch(Map<String, String> settings) {
+  private void checkRetractionOfDeletedMatch(String joinType, Map<String, String> settings) {
     Table substitutes =
         cluster.createTable("substitutes" + testIndex, "sku INT, substitute INT", "sku");
     substitutes.upsertRow(Row.of("sku", 1).withValue("substitute", 7));
     substitutes.upsertRow(Row.of("sku", 4).withValue("substitute", 4));
     JobID job =
         startJob(
-            "SELECT id, substitute FROM orders o JOIN substitutes%d FOR SYSTEM_TIME AS OF o.now s ON s.sku = o.sku"
-                .formatted(testIndex),
+            "SELECT id, substitute FROM orders o %s JOIN substitutes%d FOR SYSTEM_TIME AS OF o.now s ON s.sku = o.sku"
+                .formatted(joinType, testIndex),
             settings);
     cluster.waitForRows(sink, createOrders(7));
 
@@ -735,19 +721,10 @@ class RetractionIT {
     return table;
   }
 
-  private static Row createTimedRow(int id, int epochSecond) {
-    return Row.of("id", id).withValue("sku", epochSecond);
-  }
-
-  private void waitForSinkRow(Row row) {
-    Polling.waitUntil(
-        "the sink has " + row, Duration.ofMinutes(2), () -> cluster.scanRows(sink).contains(row));
-  }
-
   /** Updates the orders in a job that, like an outer join, emits a delete and a later insert. */
-  private void startDelayedReplacement(Duration requestTimeout) throws Exception {
-    StreamExecutionEnvironment environment = createStreamEnvironment(Map.of());
-    var address = new ClusterAddress(cluster.processes.getServers(), null, requestTimeout);
+  private void startDelayedReplacement(Map<String, String> settings) throws Exception {
+    StreamExecutionEnvironment environment = createStreamEnvironment(settings);
+    var address = new ClusterAddress(cluster.processes.getServers(), null, Duration.ofSeconds(1));
     TableBinding source = cluster.getAddress().bindTable(orders.getInfo().name());
     environment
         .fromSource(
@@ -764,6 +741,27 @@ class RetractionIT {
     var unused = environment.executeAsync();
     cluster.waitForRows(sink, createOrders(1));
     createOrders(DELAYED_SKU).forEach(orders::upsertRow);
+  }
+
+  /** The sink cannot inspect a DataStream function, so it admits this asynchronous one. */
+  private JobID startAsynchronousCopy(Map<String, String> settings) throws Exception {
+    StreamExecutionEnvironment environment =
+        createStreamEnvironment(settings)
+            .setParallelism(Integer.parseInt(settings.getOrDefault("parallelism.default", "2")));
+    DataStream<RowData> rows =
+        environment
+            .fromSource(
+                LodestarSource.forChanges(
+                        cluster.getAddress().bindTable(orders.getInfo().name()),
+                        StartupMode.SNAPSHOT)
+                    .withProgressMarkers(),
+                WatermarkStrategy.noWatermarks(),
+                "orders")
+            .filter(row -> row.getInt(1) != UNKNOWN_SKU);
+    AsyncDataStream.orderedWait(rows, new DelayRow(), 10, TimeUnit.MINUTES, 100_000)
+        .returns(rows.getType())
+        .sinkTo(new LodestarSink(cluster.getAddress().bindTable(sink)));
+    return environment.executeAsync().getJobID();
   }
 
   /** Returns the final orders. Only the first update is to {@link #DELAYED_SKU}. */
@@ -787,7 +785,9 @@ class RetractionIT {
   private JobID rescaleDuringLookupOfInserts() throws Exception {
     delaysOnlyFirstSubtask = true;
     orders = cluster.createTable("inserted_orders" + testIndex, "id INT, sku INT", "id");
-    String query = formatAsynchronousLookupJoin();
+    String query =
+        formatAsynchronousLookupJoin()
+            .replace("'earliest'", "'earliest', 'scan.insert-only' = 'true'");
     JobID firstJob =
         startJob(
             query,
@@ -832,16 +832,25 @@ class RetractionIT {
     assertThat(cluster.scanRows(sink)).isEqualTo(expected);
   }
 
+  private void checkRefused(String query, Map<String, String> settings, String expectedMessage) {
+    assertThatThrownBy(() -> startJob(query, settings))
+        .isInstanceOf(UnsupportedPlanException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
   private JobID startJob(String query, Map<String, String> settings) {
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.createTemporarySystemFunction("delay_value", DelayValue.class);
+    environment.createTemporarySystemFunction("block_value", BlockValue.class);
     environment.createTemporarySystemFunction("record_result", RecordResult.class);
     environment.createTemporarySystemFunction("delay_result", DelayResult.class);
     environment.createTemporarySystemFunction("delay_lookup", DelayLookup.class);
     environment.createTemporarySystemFunction("record_last_update", RecordLastUpdate.class);
-    environment.getConfig().set("table.exec.async-scalar.max-concurrent-operations", "100000");
+
     environment.executeSql(
         "CREATE TEMPORARY VIEW orders AS SELECT *, PROCTIME() now FROM " + orders.getInfo().name());
+    environment.executeSql(
+        "CREATE TEMPORARY TABLE foreign_sink (id INT PRIMARY KEY NOT ENFORCED, sku INT) WITH ('connector' = 'blackhole')");
     return submitJob(environment, "INSERT INTO " + sink + " " + query);
   }
 
@@ -872,5 +881,11 @@ class RetractionIT {
       stream.forEachChange(change -> types.add(change.type()));
     }
     return types;
+  }
+
+  private static Map<String, String> addCheckpoints(String key, String value) {
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put(key, value);
+    return settings;
   }
 }

@@ -17,7 +17,6 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.protocol.WriterToken;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
@@ -28,7 +27,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -65,6 +63,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink's table equals the query's result, whatever an earlier attempt or job has written. */
@@ -338,7 +337,7 @@ class SinkRecoveryIT {
 
   @Test
   void independentJobsDoNotFenceEachOther() throws Exception {
-    LodestarSink shared = createSink();
+    LodestarSink shared = createSink().withExistingRowsKept(true);
     Map<String, String> settings = Map.of("restart-strategy.type", "none");
     JobID first = startCopy(shared, settings);
     flink.waitUntilRunning(first);
@@ -478,9 +477,6 @@ class SinkRecoveryIT {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "flink-jobmanager-failover-repeats-stopped-rows",
-      symptom = "the updated rows")
   void jobManagerFailoverBeforeFirstCheckpointKeepsUpdatesThatFollowedTheStop() throws Exception {
     checkFailoverKeepsUpdatesAfterStop(job -> flink.waitUntilRunning(job));
   }
@@ -550,75 +546,53 @@ class SinkRecoveryIT {
     cluster.waitForRows(sink, Sets.union(createRows(0, 10, 1), Set.of(createRow(10, 2))));
   }
 
-  @Test
-  void reorderedChangesLeaveTheNewestOffset() {
-    checkReorderedChanges("change_offset", "");
-  }
-
-  @Test
-  void reorderedChangesWithWatermarkLeaveTheNewestOffset() {
-    checkReorderedChanges(
-        "change_offset",
-        ", event_time AS TO_TIMESTAMP_LTZ(amount, 0), WATERMARK FOR event_time AS event_time");
-  }
-
-  @Test
-  void reorderedChangesWithWidenedKeyLeaveTheNewestOffset() {
-    sink += "_wide";
-    cluster.createTable(sink, "id BIGINT, amount INT", "id");
-
-    checkReorderedChanges("change_offset", "");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "flink-selected-metadata-is-outdated", symptom = "the selected offset")
-  void reorderedChangesLeaveTheExpressionOfTheNewestOffset() {
-    checkReorderedChanges("MOD(change_offset, 10)", "");
-  }
-
-  /** The paused branch delivers the order's first version, and its retraction, after the second. */
-  private void checkReorderedChanges(String offsetExpression, String extraColumns) {
-    orders.upsertRow(createRow(0, 1));
-    orders.upsertRow(createRow(0, 7));
-    TableEnvironment environment =
-        cluster.createEnvironment(
-            flink.getSettings(Map.of("pipeline.operator-chaining.enabled", "false")));
-    environment.createTemporarySystemFunction("pause_value", PauseValue.class);
+  /** Reordered changes could leave the offset of an earlier one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+    INT    | change_offset          | ""
+    BIGINT | change_offset          | ""
+    INT    | MOD(change_offset, 10) | ""
+    INT    | change_offset          | , event_time AS TO_TIMESTAMP_LTZ(amount, 0), WATERMARK FOR event_time AS event_time
+    """)
+  void unionThatSelectsOffsetIsRefused(
+      String keyType, String offsetExpression, String extraColumns) {
+    cluster.createTable(sink + "_typed", "id " + keyType + ", amount INT", "id");
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(CHECKPOINTS));
     environment.executeSql(
-        "CREATE TEMPORARY TABLE changes (change_offset BIGINT METADATA FROM 'offset' VIRTUAL%2$s) WITH ('table' = '%1$s', 'scan.startup.mode' = 'earliest') LIKE %1$s"
+        "CREATE TEMPORARY TABLE changes (change_offset BIGINT METADATA FROM 'offset' VIRTUAL%2$s) WITH ('table' = '%1$s') LIKE %1$s"
             .formatted(orders.getInfo().name(), extraColumns));
-    String select = " SELECT id, CAST(" + offsetExpression + " AS INT) FROM changes WHERE ";
-    JobID job =
-        FlinkCluster.submitJob(
-            environment,
-            "INSERT INTO "
-                + sink
-                + select
-                + "pause_value(amount) < 5 UNION ALL"
-                + select
-                + "amount >= 5 ON CONFLICT DO DEDUPLICATE");
-    Polling.waitUntil(
-        "the sink has the second version",
-        Duration.ofMinutes(2),
-        () ->
-            cluster.scanRows(sink).stream()
-                .anyMatch(row -> Objects.equals(row.getValue("amount"), 1)));
+    String select = "SELECT id, CAST(" + offsetExpression + " AS INT) FROM changes WHERE ";
 
-    pauseEnd.complete(true);
-    flink.stopWithSavepoint(job, true);
-
-    assertThat(cluster.scanRows(sink))
-        .extracting(row -> String.valueOf(row.getValue("id")))
-        .containsExactly("0");
-    assertThat(cluster.scanRows(sink))
-        .as("the selected offset")
-        .extracting(row -> row.getValue("amount"))
-        .containsExactly(1);
+    assertThatThrownBy(
+            () ->
+                environment.executeSql(
+                    "INSERT INTO %1$s_typed %2$s amount < 5 UNION ALL %2$s amount >= 5 ON CONFLICT DO DEDUPLICATE"
+                        .formatted(sink, select)))
+        .hasMessageContaining("the state of SinkMaterializer");
   }
 
-  /** Without the description of a Top-N, the first job has the plan of earlier releases. */
   @Test
-  void boundedJobAppliesRetractionsThatEarlierReleaseHeld() throws Exception {
+  void jobManagerFailoverBeforeFirstCheckpointKeepsTheJobsOwnRows() throws Exception {
+    flink.close();
+    flink = new FlinkCluster(directory, Map.of(), MiniCluster.HaServices.WITH_LEADERSHIP_CONTROL);
+    orders.upsertRow(createRow(0, 1));
+    JobID job = startCopy(createSink(), Map.of("parallelism.default", "2"));
+    cluster.waitForRows(sink, Set.of(createRow(0, 1)));
+
+    flink.failOverJobManager(job);
+
+    flink.waitUntilRunning(job);
+    orders.upsertRow(createRow(1, 1));
+    cluster.waitForRows(sink, createRows(0, 2, 1));
+  }
+
+  /** With the description of a Top-N, the sink holds the final result instead of retractions. */
+  @Test
+  void boundedJobIsRefusedRetractionsThatAnotherPlanHeld() throws Exception {
     JobID job = startBoundedRetractions("Map", Map.of());
     // This row follows the retractions.
     cluster.waitForRows(sink, createRows(0, 3, 1));
@@ -627,13 +601,12 @@ class SinkRecoveryIT {
     job =
         startBoundedRetractions(
             "Rank(select=[id])", Map.of("execution.state-recovery.path", savepoint));
-    pausedTaskEnd.get();
-    flink.stopWithSavepoint(job, true);
 
-    assertThat(cluster.scanRows(sink)).containsOnly(createRow(2, 1));
+    assertThat(flink.waitForFailure(job)).contains("belongs to another plan");
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 3, 1));
   }
 
-  /** The first job retracts ids 0 and 1. The resumed job adds id 1 again, and retracts it. */
+  /** The job retracts ids 0 and 1. */
   private JobID startBoundedRetractions(String description, Map<String, String> settings)
       throws Exception {
     var environment =
@@ -641,21 +614,19 @@ class SinkRecoveryIT {
             .setParallelism(1);
     var address = new ClusterAddress(cluster.processes.getServers(), null, Duration.ofMinutes(10));
     TableBinding binding = address.bindTable(sink);
-    boolean isResumed = !settings.isEmpty();
+
     environment
         .fromSequence(0, Long.MAX_VALUE - 1)
         .<RowData>flatMap(
             (index, output) -> {
-              if (isResumed ? !pausedTaskEnd.isDone() : index == 0) {
-                for (int id = isResumed ? 1 : 0; id < 2; id++) {
+              if (index == 0) {
+                for (int id = 0; id < 2; id++) {
                   output.collect(GenericRowData.of(id, 1));
                   output.collect(GenericRowData.ofKind(RowKind.DELETE, id, 1));
                 }
                 output.collect(GenericRowData.of(2, 1));
               }
-              if (isResumed) {
-                pausedTaskEnd.complete(true);
-              }
+
               Thread.sleep(1);
             },
             InternalTypeInfo.of(binding.rowType()))
@@ -709,7 +680,8 @@ class SinkRecoveryIT {
 
     JobID job =
         startCopy(
-            new LodestarSink(cluster.getAddress().bindTable("strict", "id", "amount")),
+            new LodestarSink(cluster.getAddress().bindTable("strict", "id", "amount"))
+                .withBuffering(Buffering.NONE),
             Map.of("restart-strategy.type", "none"));
 
     assertThat(flink.waitForFailure(job)).contains("'note'");
@@ -782,7 +754,7 @@ class SinkRecoveryIT {
     settings.put("parallelism.default", "1");
     settings.put("execution.checkpointing.checkpoints-after-tasks-finish", "false");
     settings.put("table.exec.sink.require-on-conflict", "false");
-    settings.put("table.exec.sink.upsert-materialize", "NONE");
+
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.createTemporarySystemFunction("pause_value", PauseValue.class);
     environment.executeSql(

@@ -2,7 +2,6 @@ package io.lodestar.flink;
 
 import static io.lodestar.flink.FlinkCluster.MANUAL_CHECKPOINTS;
 import static io.lodestar.flink.FlinkCluster.submitJob;
-import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Row;
@@ -10,14 +9,12 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
 import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +33,6 @@ import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
 import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.functions.ScalarFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,21 +72,6 @@ class SourceIT {
     @Override
     public void processWatermarkStatus(WatermarkStatus status) {
       isIdle = status.isIdle();
-    }
-  }
-
-  /** Holds one order in its source subtask until the second window is closed, or for a timeout. */
-  public static final class OrderGate extends ScalarFunction {
-    private static final long serialVersionUID = 1L;
-    private static volatile int blockedId;
-    private static volatile boolean isBlocking;
-
-    public boolean eval(Integer id) {
-      if (id == blockedId) {
-        isBlocking = true;
-        var unused = Polling.pollUntil(TIMEOUT, () -> WindowRecorder.ROW_COUNTS.size() == 2);
-      }
-      return true;
     }
   }
 
@@ -194,22 +175,11 @@ class SourceIT {
     }
   }
 
-  @Test
-  void flinksWatermarkAssignerKeepsWindowsOpenIfEachSubtaskHasBucket() throws Exception {
-    checkDrainedWindows("1", true);
-  }
-
-  @Test
-  void flinksWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
-    checkDrainedWindows("2", true);
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "flink-idle-assigner-closes-all-windows",
-      symptom = "the row counts of the windows")
-  void unchainedWatermarkAssignerKeepsWindowsOpenIfSubtaskHasNoBucket() throws Exception {
-    checkDrainedWindows("2", false);
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "2, false"})
+  void idleSourceKeepsWindowsOpenUntilTheDrain(String parallelism, boolean isChained)
+      throws Exception {
+    checkDrainedWindows(parallelism, isChained);
   }
 
   @ParameterizedTest
@@ -274,61 +244,10 @@ class SourceIT {
                 .withBucketCount(1));
     writeOrders(orders, IntStream.range(0, 2 * ROWS_PER_WINDOW));
 
-    drainWindowsOnceIdle(source, parallelism, () -> {});
+    drainWindowsOnceIdle(source, parallelism);
 
     assertThat(WindowRecorder.ROW_COUNTS)
         .containsExactly((long) ROWS_PER_WINDOW, (long) ROWS_PER_WINDOW);
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "flink-drain-with-idle-timeout-undercounts-window",
-      symptom = "the row count of the last window")
-  void drainWaitsForSubtaskThatWasIdle() throws Exception {
-    String source = "orders" + ++testIndex;
-    Table orders =
-        cluster.client.createTable(
-            TableSpec.of(source, Schema.parse("id INT, placed_at TIMESTAMP", "id"))
-                .withBucketCount(2));
-    // Bucket 1 is empty at first, so its subtask is behind the job's watermark.
-    Map<Integer, List<Integer>> idsByBucket =
-        IntStream.range(0, 2 * ROWS_PER_WINDOW)
-            .boxed()
-            .collect(groupingBy(id -> orders.upsertRow(createOrder(id)).bucket()));
-    idsByBucket.get(1).forEach(id -> orders.deleteRow(Row.of("id", id)));
-    int lastId = Collections.max(idsByBucket.get(1));
-
-    drainWindowsOnceIdle(
-        source,
-        "2",
-        () -> {
-          OrderGate.isBlocking = false;
-          OrderGate.blockedId = lastId;
-          orders.upsertRow(createOrder(lastId));
-          Polling.waitUntil("the last order is read", TIMEOUT, () -> OrderGate.isBlocking);
-        });
-
-    assertThat(WindowRecorder.ROW_COUNTS).hasSize(2);
-    assertThat(WindowRecorder.ROW_COUNTS.get(1))
-        .as("the row count of the last window")
-        .isEqualTo(idsByBucket.get(0).stream().filter(id -> id >= ROWS_PER_WINDOW).count() + 1);
-  }
-
-  @Test
-  void savepointWithFlinksWatermarkAssignerResumesWithPushdown() throws Exception {
-    Table orders = cluster.createTable("timed", "id INT, placed_at TIMESTAMP", "id");
-    cluster.createTable("timed_copy", "id INT, placed_at TIMESTAMP", "id");
-    try (var flink = new FlinkCluster(directory)) {
-      Map<String, String> settings = Map.of();
-      for (boolean pushesDown : List.of(false, true)) {
-        writeOrders(orders, IntStream.of(pushesDown ? 1 : 0));
-        TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
-        declareOrders(environment, "timed", "'scan.watermark-pushdown' = '" + pushesDown + "'");
-        var job = submitJob(environment, "INSERT INTO timed_copy SELECT * FROM t WHERE id >= 0");
-        cluster.waitForRows("timed_copy", cluster.scanRows("timed"));
-        settings = Map.of("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
-      }
-    }
   }
 
   @Test
@@ -369,10 +288,7 @@ class SourceIT {
       settings.put("parallelism.default", parallelism);
       settings.put("pipeline.operator-chaining.enabled", String.valueOf(isChained));
       TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
-      declareOrders(
-          environment,
-          source,
-          "'scan.watermark-pushdown' = 'false', 'scan.startup.mode' = 'earliest'");
+      declareOrders(environment, source, " 'scan.startup.mode' = 'earliest'");
       var job =
           submitJob(
               environment,
@@ -402,23 +318,22 @@ class SourceIT {
   }
 
   /** Leaves the row counts of the windows in {@link WindowRecorder}. */
-  private void drainWindowsOnceIdle(String source, String parallelism, Runnable beforeDrain)
-      throws Exception {
+  private void drainWindowsOnceIdle(String source, String parallelism) throws Exception {
     WindowRecorder.ROW_COUNTS.clear();
-    OrderGate.blockedId = -1;
+
     try (var flink = new FlinkCluster(directory)) {
       var settings =
           Map.of("parallelism.default", parallelism, "table.exec.source.idle-timeout", "1ms");
       var environment =
           (StreamTableEnvironmentImpl) cluster.createEnvironment(flink.getSettings(settings));
-      environment.createTemporarySystemFunction("pass_order", OrderGate.class);
+
       declareOrders(environment, source, "'scan.startup.mode' = 'snapshot'");
       environment
           .toChangelogStream(
               environment.sqlQuery(
                   """
                   SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(placed_at), INTERVAL '1' MINUTE))
-                  WHERE pass_order(id)
+
                   GROUP BY window_start, window_end
                   """))
           .map(row -> row.<Long>getFieldAs(0), Types.LONG)
@@ -430,7 +345,6 @@ class SourceIT {
           TIMEOUT,
           () -> !WindowRecorder.ROW_COUNTS.isEmpty() && WindowRecorder.isIdle);
 
-      beforeDrain.run();
       flink.stopWithSavepoint(job, true);
     }
   }

@@ -1,25 +1,25 @@
 package io.lodestar.flink;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.flink.plan.UnsupportedPlanException;
 import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.TableEnvironment;
@@ -34,11 +34,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Options and metadata columns with which a sink could differ from the query's result. */
+/** Each plan with which a sink could differ from the query's result is right, or is refused. */
 @Timeout(600)
 class UnsafeOptionsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final String STALE_ROW = "the final rows.*not to contain";
+  private static final String VOLATILE_VALUE = "differs between a row and its retraction";
+  private static final String INNER_LOOKUP = "Use a LEFT lookup join";
+  private static final String UNION_ADVICE = "Write one INSERT with UNION ALL";
+  private static final String EDITED_PLAN = "belongs to another plan";
+  private static final String KEEP_ROWS = "/*+ OPTIONS('sink.keep-existing-rows' = 'true') */ ";
+  private static final String DEDUPLICATE = " ON CONFLICT DO DEDUPLICATE";
   private static final String LOOKUP_JOIN =
       " FROM orders o JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.id = o.sku";
   private static final String FROM_LATEST =
@@ -56,8 +61,6 @@ class UnsafeOptionsIT {
 
   /** The last order. Each query maps it to a row with the same id. */
   private static final Row LAST_ROW = createRow(9, 9);
-
-  private static final Row UNEXPIRED_ROW = createRow(8, Integer.MAX_VALUE);
 
   private static final Set<Integer> RECORDED_IDS = ConcurrentHashMap.newKeySet();
 
@@ -101,31 +104,11 @@ class UnsafeOptionsIT {
     products.upsertRow(LAST_ROW);
   }
 
-  @Test
-  void sinkWithoutBufferingDeletesRowThatLosesItsMatch() {
-    String query = "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, p.sku" + LOOKUP_JOIN;
-    JobID job = startJob(query);
-    waitForSinkRow(1);
-    job = resumeJob(query, flink.stopWithSavepoint(job, false));
-
-    orders.upsertRow(createRow(1, 2));
-
-    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
-  }
-
-  /** Order 4 never has a match, and another writer has its key. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "p.sku" + LOOKUP_JOIN,
-        "9 / p.sku * p.sku" + LOOKUP_JOIN + " WHERE p.sku + o.id < 20",
-        "q.sku" + LOOKUP_JOIN + " JOIN products FOR SYSTEM_TIME AS OF o.now q ON q.id = p.sku"
-      })
-  void lookupJoinDeletesOnlyItsOwnRowsThatLostTheirMatchAlsoAfterRescaling(String columnAndJoin) {
-    String query = "SELECT o.id, " + columnAndJoin;
-    Row otherRow = createRow(4, 7);
-    sink.upsertRow(otherRow);
-    List.of(createRow(4, 4), createRow(2, 1), createRow(3, 1)).forEach(orders::upsertRow);
+  @ValueSource(strings = {"/*+ OPTIONS('sink.buffering' = 'none') */", ""})
+  void leftLookupJoinDeletesRowsThatLostTheirMatchAlsoAfterRescaling(String hint) {
+    String query = hint + " SELECT o.id, p.sku" + LOOKUP_JOIN.replace("JOIN", "LEFT JOIN");
+    List.of(createRow(2, 1), createRow(3, 1)).forEach(orders::upsertRow);
     JobID job = startJob(query);
     List.of(1, 2, 3).forEach(this::waitForSinkRow);
     job = resumeJob(query, flink.stopWithSavepoint(job, false));
@@ -134,69 +117,56 @@ class UnsafeOptionsIT {
     orders.deleteRow(Row.of("id", 1));
     orders.upsertRow(createRow(2, 5));
     orders.upsertRow(createRow(3, 9));
-    orders.upsertRow(createRow(4, 5));
-    orders.deleteRow(Row.of("id", 4));
 
-    assertThat(drainJob(job)).containsOnly(createRow(3, 9), otherRow, LAST_ROW);
+    assertThat(drainJob(job))
+        .containsOnly(Row.of("id", 2).withValue("sku", null), createRow(3, 9), LAST_ROW);
   }
 
-  /** Orders 2 and 3 have no match, and a {@code tag} that no key of the sink can have. */
   @ParameterizedTest
-  @CsvSource({"STRING,", "UUID, malformed"})
-  void lookupJoinIgnoresUnmatchedRetractionWithInvalidKey(String tagType, String invalidTag) {
-    String validTag = "00000000-0000-0000-0000-000000000001";
+  @ValueSource(
+      strings = {
+        "p.sku" + LOOKUP_JOIN,
+        "p.sku" + LOOKUP_JOIN + " WHERE p.sku < 10",
+        "9 / p.sku * p.sku" + LOOKUP_JOIN + " WHERE p.sku + o.id < 20",
+        "q.sku" + LOOKUP_JOIN + " JOIN products FOR SYSTEM_TIME AS OF o.now q ON q.id = p.sku"
+      })
+  void innerLookupJoinOfUpdatesIsRefused(String columnAndJoin) {
+    checkRefused("SELECT o.id, " + columnAndJoin, INNER_LOOKUP);
+    checkRefused(
+        "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, " + columnAndJoin, INNER_LOOKUP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"STRING", "UUID"})
+  void innerLookupJoinWithWiderSinkKeyIsRefused(String tagType) {
     orders = createTable("tagged_orders", "id INT, sku INT, tag STRING");
     sink =
         cluster.createTable(
             "tagged_sink" + testIndex, "id INT, sku INT, tag " + tagType, "id", "tag");
-    for (int id : List.of(2, 3)) {
-      Row order = createRow(id, 5);
-      orders.upsertRow(invalidTag == null ? order : order.withValue("tag", invalidTag));
-    }
-    orders.upsertRow(FIRST_ROW.withValue("tag", validTag));
-    JobID job =
-        submitStatement(
-            formatInsert("SELECT o.id, p.sku, o.tag" + LOOKUP_JOIN),
-            Map.of("restart-strategy.type", "none"));
-    waitForSinkRowCount(job, 1);
 
-    orders.deleteRow(Row.of("id", 3));
-    orders.upsertRow(createRow(2, 1).withValue("tag", validTag));
-    waitForSinkRowCount(job, 2);
-    flink.stopWithSavepoint(job, true);
+    checkRefused("SELECT o.id, p.sku, o.tag" + LOOKUP_JOIN, INNER_LOOKUP);
+  }
 
-    assertThat(cluster.scanRows(sink.getInfo().name()))
-        .extracting(row -> row.getValue("id"))
-        .containsOnly(1, 2);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    SELECT o.id, p.sku %s WHERE p.sku IS NULL                           | the filter of
+    SELECT p.sku, o.id %s ON CONFLICT DO DEDUPLICATE                    | after the lookup join
+    SELECT o.sku, CAST(COUNT(*) AS INT) %s GROUP BY o.sku               | after the lookup join
+    """)
+  void leftLookupJoinBeyondEnrichmentIsRefused(String query, String expectedMessage) {
+    checkRefused(query.formatted(LOOKUP_JOIN.replace("JOIN", "LEFT JOIN")), expectedMessage);
   }
 
   @Test
-  void lookupJoinDeletesRowWhoseMatchNoLongerPassesTheFilter() {
-    JobID job = startJob("SELECT o.id, p.sku" + LOOKUP_JOIN + " WHERE p.sku < 10");
-    waitForSinkRow(1);
-
-    products.upsertRow(createRow(1, 10));
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsOnly(LAST_ROW);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "reduced-buffering-keeps-rows", symptom = STALE_ROW)
-  void sinkThatBuffersOnlyRetractionsKeepsNoRowOfFailedAttempt() throws Exception {
-    JobID job =
-        startJob(
-            "/*+ OPTIONS('sink.buffering' = 'retractions') */ SELECT p.sku, o.sku"
-                + LOOKUP_JOIN
-                + " ON CONFLICT DO DEDUPLICATE");
-    waitForSinkRow(1);
-
-    flink.stopTaskManager();
-    products.upsertRow(createRow(1, 2));
-    flink.startTaskManager();
-
-    waitForSinkRow(2);
-    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
+  void joinThatBuffersOnlyRetractionsIsRefused() throws Exception {
+    String hint = "/*+ OPTIONS('sink.buffering' = 'retractions') */ ";
+    checkRefused(hint + "SELECT p.sku, o.sku" + LOOKUP_JOIN + DEDUPLICATE, INNER_LOOKUP);
+    checkRefused(
+        hint + "SELECT o.id, p.sku FROM orders o JOIN products p ON p.id = o.sku" + DEDUPLICATE,
+        "Remove 'sink.buffering'");
   }
 
   @ParameterizedTest
@@ -211,21 +181,13 @@ class UnsafeOptionsIT {
         "SELECT c.id, p.sku FROM products p JOIN changes c ON p.id = c.change_offset + 1",
         "SELECT id, CAST(change_offset AS INT) FROM changes ORDER BY change_offset LIMIT 5"
       })
-  void queryThatDependsOnMetadataFailsAtFirstRetraction(String query) {
-    JobID job = startJob(query + " ON CONFLICT DO DEDUPLICATE");
-    waitForSinkRow(1);
-    Set<Row> rows = cluster.scanRows(sink.getInfo().name());
-
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
-    assertThat(cluster.scanRows(sink.getInfo().name())).isEqualTo(rows);
+  void queryThatDependsOnMetadataIsRefused(String query) {
+    checkRefused(query + DEDUPLICATE, VOLATILE_VALUE);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT id, CAST(change_offset AS INT) FROM changes WHERE sku <> 5",
         "SELECT id, sku FROM changes WHERE change_offset >= 0 AND sku <> 5",
         "SELECT id, sku FROM timed_changes WHERE YEAR(changed_at) >= 2001 AND changed_at + INTERVAL '1' DAY > NOW()",
         "SELECT id, sku FROM timed_changes WHERE changed_at BETWEEN NOW() - INTERVAL '1' DAY AND NOW() + INTERVAL '1' MINUTE",
@@ -238,8 +200,18 @@ class UnsafeOptionsIT {
         "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.sku",
         "SELECT c.id, RAND_INTEGER(1000000 + p.sku) FROM products p JOIN changes c ON p.id = c.sku"
       })
-  void queryThatSelectsMetadataOrHasLowerBoundDeletesRow(String query) {
-    JobID job = startJob(query + " ON CONFLICT DO DEDUPLICATE");
+  void boundOnMetadataOrJoinOfMetadataIsRefused(String query) {
+    checkRefused(query + DEDUPLICATE, VOLATILE_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, CAST(change_offset AS INT) FROM changes WHERE sku <> 5",
+        "SELECT id, RAND_INTEGER(1000000 + MAX(sku)) FROM timed_changes GROUP BY id"
+      })
+  void queryThatOnlySelectsVolatileValueDeletesRow(String query) {
+    JobID job = startJob(query);
     waitForSinkRow(1);
 
     orders.deleteRow(Row.of("id", 1));
@@ -247,18 +219,48 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsExactly(9);
   }
 
-  @Test
-  void maximumOfOffsetByKeyAcceptsUpdatesButNoDelete() {
-    JobID job =
-        startJob(
-            "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes ON CONFLICT DO DEDUPLICATE");
-    waitForSinkRow(1);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, sku, 0 FROM changes WHERE change_offset <> 1",
+        "SELECT id, sku, 0 FROM orders WHERE sku = 1 OR RAND() < 0.5",
+        "SELECT sku, 0, CAST(MAX(change_offset) AS INT) FROM changes GROUP BY sku"
+      })
+  void volatileValueBeforeOtherConnectorsSinkFailsAtFirstRetraction(String query) {
+    JobID job = submitStatement("INSERT INTO foreign_sink " + query + DEDUPLICATE, Map.of());
 
-    orders.upsertRow(createRow(1, 2));
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 1)));
     orders.deleteRow(Row.of("id", 1));
 
-    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+    assertThat(flink.waitForFailure(job)).contains(VOLATILE_VALUE);
+  }
+
+  @Test
+  void insertOnlyTableAllowsAnyQueryAndFailsAtFirstUpdate() {
+    JobID job =
+        startJob(
+            "SELECT sku, CAST(MAX(change_offset) AS INT) FROM changes /*+ OPTIONS('scan.insert-only' = 'true') */ WHERE change_offset >= 0 GROUP BY sku");
+    orders.upsertRow(createRow(2, 1));
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 1)));
+
+    orders.upsertRow(createRow(1, 2));
+
+    assertThat(flink.waitForFailure(job))
+        .contains("'scan.insert-only' = 'true'. Remove that option");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes",
+        "SELECT sku, CAST(MAX(change_offset) AS INT) FROM changes GROUP BY sku",
+        "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes WHERE sku < 2",
+        "SELECT 1, CAST(MAX(change_offset) FILTER (WHERE sku < 2) AS INT) FROM changes",
+        "SELECT 1, CAST(MAX(GREATEST(-sku, change_offset)) AS INT) FROM changes",
+        "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes c JOIN products p ON p.id = c.sku"
+      })
+  void maximumOfOffsetIsRefusedInOneOrTwoPhases(String query) {
+    checkRefused(query + DEDUPLICATE, VOLATILE_VALUE);
+    checkRefused(formatInsert(query + DEDUPLICATE), MINI_BATCHES, VOLATILE_VALUE);
   }
 
   @Test
@@ -283,7 +285,13 @@ class UnsafeOptionsIT {
   void queryFromLatestThatCountsNothingDeletesOlderRow(String join) {
     sink.upsertRow(FIRST_ROW);
     JobID job =
-        startJob("SELECT o.id, o.sku" + FROM_LATEST + " o" + join + " ON CONFLICT DO DEDUPLICATE");
+        startJob(
+            KEEP_ROWS
+                + "SELECT o.id, o.sku"
+                + FROM_LATEST
+                + " o"
+                + join
+                + " ON CONFLICT DO DEDUPLICATE");
 
     orders.deleteRow(Row.of("id", 1));
 
@@ -294,8 +302,8 @@ class UnsafeOptionsIT {
   void sourceFromLatestThatFeedsCopyAndAggregateFailsAtChangeOfOlderRow() {
     JobID job =
         submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; INSERT INTO products SELECT id, sku %s; END"
-                .formatted(formatInsert(COUNT_FROM_LATEST), FROM_LATEST),
+            "EXECUTE STATEMENT SET BEGIN %s; INSERT INTO products %s SELECT id, sku %s; END"
+                .formatted(formatInsert(COUNT_FROM_LATEST), KEEP_ROWS, FROM_LATEST),
             Map.of());
     orders.upsertRow(LAST_ROW);
     waitForSinkRow(9);
@@ -307,17 +315,15 @@ class UnsafeOptionsIT {
 
   @ParameterizedTest
   @ValueSource(strings = {" FROM orders", FROM_LATEST})
-  void rowsThatMoveBetweenStatementsOfOneSinkStay(String from) {
+  void rowsThatMoveBetweenBranchesStay(String from) {
     List<Integer> ids = IntStream.range(100, 140).boxed().toList();
     orders.deleteRow(Row.of("id", 1));
     ids.forEach(id -> orders.upsertRow(createRow(id, id % 2 * 10)));
-    JobID job =
-        submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-                .formatted(
-                    formatInsert("SELECT id, 9" + from + " WHERE sku >= 5"),
-                    formatInsert("SELECT id, 0" + from + " WHERE sku < 5")),
-            Map.of("parallelism.default", "1"));
+    String[] queries = {
+      "SELECT id, 9" + from + " WHERE sku >= 5", "SELECT id, 0" + from + " WHERE sku < 5"
+    };
+    checkSetRefused(UNION_ADVICE, queries);
+    JobID job = startJob(formatUnion(queries));
 
     ids.forEach(id -> orders.upsertRow(createRow(id, 10 - id % 2 * 10)));
     orders.deleteRow(Row.of("id", ids.get(0)));
@@ -327,39 +333,28 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).isEqualTo(expected);
   }
 
-  /** A writer of its own would hold the join's retraction until the drain. */
   @Test
-  void rowThatMovesBetweenStatementsOfSeparateSinksStays() {
-    checkMoveFromJoinToFilter("");
-  }
-
-  /** The option gives the plan of a job that resumes a savepoint of an earlier release. */
-  @Test
-  @ExpectedFailure(
-      bug = "flink-unmerged-sinks-delete-moved-row",
-      symptom = "the rows after the move")
-  void rowThatMovesBetweenSeparateWritersStays() {
-    checkMoveFromJoinToFilter("/*+ OPTIONS('sink.shared-writer' = 'false') */");
-  }
-
-  private void checkMoveFromJoinToFilter(String hint) {
-    JobID job =
-        submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-                .formatted(
-                    formatInsert(
-                        "SELECT o.id, p.sku FROM timed_changes o JOIN products p ON p.id = o.sku WHERE o.sku < 5 ON CONFLICT DO DEDUPLICATE"),
-                    formatInsert(hint + " SELECT id, sku FROM timed_changes WHERE sku >= 5")),
-            Map.of("parallelism.default", "1"));
+  void rowThatMovesFromJoinToFilterStays() {
+    String join =
+        "SELECT o.id, p.sku FROM timed_changes o JOIN products p ON p.id = o.sku WHERE o.sku < 5";
+    String filter = "SELECT id, sku FROM timed_changes WHERE sku >= 5";
+    checkSetRefused(UNION_ADVICE, join + DEDUPLICATE, filter);
+    JobID job = startJob(formatUnion(join, filter));
     waitForSinkRow(1);
 
     orders.upsertRow(createRow(1, 7));
-    Polling.waitUntil(
-        "the row has changed",
-        TIMEOUT,
-        () -> !cluster.scanRows(sink.getInfo().name()).contains(FIRST_ROW));
 
-    assertThat(drainJob(job)).as("the rows after the move").containsOnly(createRow(1, 7), LAST_ROW);
+    assertThat(drainJob(job)).containsOnly(createRow(1, 7), LAST_ROW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sink.shared-writer", "scan.key-pruning", "scan.watermark-pushdown"})
+  void optionsForPlansOfEarlierReleasesAreRefused(String option) {
+    assertThatThrownBy(
+            () ->
+                startJob(
+                    "/*+ OPTIONS('%s' = 'false') */ SELECT id, sku FROM orders".formatted(option)))
+        .hasStackTraceContaining("Unsupported options");
   }
 
   @ParameterizedTest
@@ -370,14 +365,37 @@ class UnsafeOptionsIT {
         "%1$s SELECT id, sku FROM orders WHERE sku = 1; %1$s SELECT id, sku FROM orders WHERE sku = 7; %1$s /*+ OPTIONS('request-timeout' = '1min') */ SELECT id, MAX(sku) FROM orders WHERE sku = 9 GROUP BY id",
         "%1$s SELECT id, sku FROM orders WHERE sku < 5 ORDER BY id LIMIT 99 ON CONFLICT DO DEDUPLICATE; INSERT INTO reordered_sink SELECT sku, id FROM orders WHERE sku >= 5"
       })
-  void rowsThatMoveBetweenSeparateSinksStayAlsoAfterRescaling(String statements) {
+  void separateSinksOfOneTableAreRefused(String statements) {
     String statementSet =
         "EXECUTE STATEMENT SET BEGIN %s; END".formatted(statements.formatted(formatInsert("")));
-    String interval = "execution.checkpointing.interval";
+    checkRefused(statementSet, Map.of(), UNION_ADVICE);
+  }
+
+  /** Flink merges these statements, and gives their materializer the first one's upsert key. */
+  @ParameterizedTest
+  @CsvSource({"'id, sku', FORCE", "'sku, id', AUTO"})
+  void mergedStatementsWithMaterializerAreRefused(String columns, String materialization) {
+    String query = "SELECT " + columns + " FROM orders WHERE sku ";
+
+    checkRefused(
+        formatStatementSet(query + "< 5" + DEDUPLICATE, query + ">= 5" + DEDUPLICATE),
+        Map.of("table.exec.sink.upsert-materialize", materialization),
+        UNION_ADVICE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s SELECT o.id, p.sku FROM orders o JOIN products p ON p.id = o.sku WHERE o.sku < 5 UNION ALL SELECT id, sku FROM orders WHERE sku >= 5",
+        "%s SELECT id, sku FROM orders WHERE sku < 5 UNION ALL SELECT id, MAX(sku) FROM orders WHERE sku >= 5 GROUP BY id",
+        "%s SELECT id, sku FROM orders WHERE sku < 5 UNION ALL SELECT id, sku FROM orders WHERE sku >= 5"
+      })
+  void rowsThatMoveBetweenBranchesStayAlsoAfterRescaling(String template) {
+    String statement = template.formatted(formatInsert("")) + DEDUPLICATE;
+
     List<Integer> ids = IntStream.range(100, 140).boxed().toList();
     ids.forEach(id -> orders.upsertRow(createRow(id, 1 + id % 2 * 6)));
-    JobID job =
-        submitStatement(statementSet, Map.of(interval, "200ms", "parallelism.default", "1"));
+    JobID job = submitStatement(statement, Map.of("parallelism.default", "1"));
     ids.forEach(this::waitForSinkRow);
     String savepoint = flink.stopWithSavepoint(job, false);
 
@@ -389,38 +407,27 @@ class UnsafeOptionsIT {
     List.of(1, 100, 101).forEach(id -> orders.deleteRow(Row.of("id", id)));
     job =
         submitStatement(
-            statementSet,
-            Map.of(
-                interval,
-                "200ms",
-                "parallelism.default",
-                "3",
-                "execution.state-recovery.path",
-                savepoint));
+            statement,
+            Map.of("parallelism.default", "3", "execution.state-recovery.path", savepoint));
 
     assertThat(drainJob(job)).isEqualTo(cluster.scanRows(orders.getInfo().name()));
   }
 
   @Test
-  void savepointOfSeparateWritersResumes() {
-    String statementSet =
-        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-            .formatted(
-                formatInsert("%s SELECT id, MAX(sku) FROM orders WHERE sku < 5 GROUP BY id"),
-                formatInsert("SELECT id, sku FROM orders WHERE sku >= 5"));
+  void sinksOfOneTableWithDisjointColumnsKeepEachOthersValues() {
+    sink = createTable("wide_sink", "id INT, sku INT, nonce INT");
     JobID job =
         submitStatement(
-            statementSet.formatted("/*+ OPTIONS('sink.shared-writer' = 'false') */"), Map.of());
-    waitForSinkRow(1);
-    String savepoint = flink.stopWithSavepoint(job, false);
+            formatStatementSet(
+                "(id, sku) SELECT id, sku FROM orders",
+                "(id, nonce) SELECT id, sku FROM orders WHERE sku < 5"),
+            Map.of());
+    cluster.waitForRows(sink.getInfo().name(), Set.of(FIRST_ROW.withValue("nonce", 1)));
 
-    orders.deleteRow(Row.of("id", 1));
-    job =
-        submitStatement(
-            statementSet.formatted("/*+ OPTIONS('sink.rollback' = 'true') */"),
-            Map.of("execution.state-recovery.path", savepoint));
+    orders.upsertRow(createRow(1, 7));
 
-    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 7).withValue("nonce", null)));
+    assertThat(drainJob(job)).hasSize(2);
   }
 
   @Test
@@ -444,45 +451,19 @@ class UnsafeOptionsIT {
         "SELECT id, sku FROM orders WHERE sku = 1 OR RAND() < 0.5",
         "SELECT id, sku FROM (SELECT id, sku, RAND() r FROM orders) WHERE sku = 1 OR r < 0.5 AND r > 0.1"
       })
-  void randomFilterFailsAtFirstRetraction(String query) {
-    JobID job = startJob(query);
-    waitForSinkRow(1);
-
-    orders.upsertRow(createRow(1, 2));
-
-    assertThat(flink.waitForFailure(job)).contains("filter by a hash of the key");
-    assertThat(cluster.scanRows(sink.getInfo().name())).containsOnly(FIRST_ROW);
+  void randomFilterIsRefused(String query) {
+    checkRefused(query, "a hash of its key");
   }
 
   @Test
-  @ExpectedFailure(bug = "flink-nondeterministic-filter-loses-retractions", symptom = STALE_ROW)
-  void filterOnCurrentTimeDeletesExpiredRowThatLeavesTheTable() {
-    JobID job =
-        startJob("SELECT id, 1 FROM orders WHERE id = 9 OR TO_TIMESTAMP_LTZ(sku, 0) > NOW()");
-    flink.waitUntilRunning(job);
-    var expirySecond = new AtomicLong();
-    Polling.waitUntil(
-        "the order has passed the filter",
-        TIMEOUT,
-        () -> {
-          if (expirySecond.get() < Instant.now().getEpochSecond()) {
-            expirySecond.set(Instant.now().getEpochSecond() + 3);
-            orders.upsertRow(createRow(1, expirySecond.intValue()));
-          }
-          return sink.lookupRow(Row.of("id", 1)).isPresent();
-        });
-    Polling.waitUntil(
-        "the order has expired",
-        TIMEOUT,
-        () -> expirySecond.get() < Instant.now().getEpochSecond());
-
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW);
+  void filterOnCurrentTimeIsRefused() {
+    checkRefused(
+        "SELECT id, 1 FROM orders WHERE id = 9 OR TO_TIMESTAMP_LTZ(sku, 0) > NOW()",
+        VOLATILE_VALUE);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"NONE", "FORCE"})
+  @ValueSource(strings = {"AUTO", "FORCE"})
   void fullJoinFromLatestDeletesOlderRow(String materialization) {
     sink.upsertRow(FIRST_ROW);
     products.deleteRow(Row.of("id", 1));
@@ -490,7 +471,8 @@ class UnsafeOptionsIT {
     JobID job =
         submitStatement(
             formatInsert(
-                "SELECT COALESCE(o.id, p.id), o.sku"
+                KEEP_ROWS
+                    + "SELECT COALESCE(o.id, p.id), o.sku"
                     + FROM_LATEST
                     + " o FULL JOIN products p ON p.id = o.id"),
             Map.of(
@@ -508,171 +490,46 @@ class UnsafeOptionsIT {
   }
 
   @Test
-  void maximumOfOffsetByValueAcceptsUpdatesWithinTheGroup() {
-    JobID job = startJob("SELECT sku, CAST(MAX(change_offset) AS INT) FROM changes GROUP BY sku");
-    waitForSinkRow(1);
-
-    orders.upsertRow(FIRST_ROW);
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 1)));
-    orders.upsertRow(createRow(1, 2));
-
-    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "MAX(change_offset) AS INT) FROM changes WHERE sku < 2",
-        "MAX(change_offset) FILTER (WHERE sku < 2) AS INT) FROM changes",
-        "MAX(GREATEST(-sku, change_offset)) AS INT) FROM changes"
-      })
-  void maximumOfOffsetFailsOnlyAtUpdateOfColumnOnWhichItDepends(String maximum) {
-    orders.upsertRow(createRow(2, 1));
-    JobID job = startJob("SELECT 1, CAST(" + maximum + " ON CONFLICT DO DEDUPLICATE");
-    waitForSinkRow(1);
-
-    orders.upsertRow(FIRST_ROW);
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 2)));
-    orders.upsertRow(createRow(1, 2));
-
-    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
-  }
-
-  @Test
-  void maximumOfOffsetAfterJoinFailsAtFirstUpdate() {
-    JobID job =
-        startJob(
-            "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes c JOIN products p ON p.id = c.sku ON CONFLICT DO DEDUPLICATE");
-    waitForSinkRow(1);
-
-    orders.upsertRow(FIRST_ROW);
-
-    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes",
-        "SELECT sku, CAST(MAX(change_offset) AS INT) FROM changes GROUP BY sku"
-      })
-  void maximumOfOffsetInTwoPhasesAcceptsUpdatesButNoDelete(String query) {
-    orders.upsertRow(createRow(2, 1));
-    JobID job = submitStatement(formatInsert(query + " ON CONFLICT DO DEDUPLICATE"), MINI_BATCHES);
-
-    for (int offset = 2; offset < 6; offset++) {
-      cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, offset - 1)));
-      orders.upsertRow(createRow(1 + offset / 4, 1));
-    }
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 5)));
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
-  }
-
-  /** The statements share a source, and the second would get retractions with the least offset. */
-  @Test
-  void maximumOfOffsetInTwoPhasesBesideOtherReaderFailsAtFirstUpdate() {
-    JobID job =
-        submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; INSERT INTO products SELECT id, CAST(change_offset AS INT) FROM changes; END"
-                .formatted(
-                    formatInsert(
-                        "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes ON CONFLICT DO DEDUPLICATE")),
-            MINI_BATCHES);
-    waitForSinkRow(1);
-
-    orders.upsertRow(FIRST_ROW);
-
-    assertThat(flink.waitForFailure(job)).contains("depends on the metadata");
+  void maximumOfOffsetInTwoPhasesBesideOtherReaderIsRefused() {
+    checkRefused(
+        "EXECUTE STATEMENT SET BEGIN %s; INSERT INTO products SELECT id, CAST(change_offset AS INT) FROM changes; END"
+            .formatted(
+                formatInsert(
+                    "SELECT 1, CAST(MAX(change_offset) AS INT) FROM changes" + DEDUPLICATE)),
+        MINI_BATCHES,
+        VOLATILE_VALUE);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"ADAPTIVE", "MAP"})
-  void materializerOfAnyStrategyDeletesRowWithSelectedOffset(String strategy) {
-    JobID job =
-        submitStatement(
-            formatInsert(
-                "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.sku ON CONFLICT DO DEDUPLICATE"),
-            Map.of(
-                "parallelism.default",
-                "1",
-                "table.exec.sink.upsert-materialize-strategy.type",
-                strategy));
-    waitForSinkRow(1);
-
-    orders.upsertRow(FIRST_ROW);
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsOnly(createRow(9, 3));
+  void materializerOfAnyStrategyIsRefusedSelectedOffset(String strategy) {
+    checkRefused(
+        formatInsert(
+            "SELECT c.id, CAST(change_offset AS INT) FROM changes c JOIN products p ON p.id = c.sku"
+                + DEDUPLICATE),
+        Map.of(MATERIALIZER_STRATEGY, strategy),
+        VOLATILE_VALUE);
   }
 
-  /** The first query has only stable columns, so its index has the keys of an earlier release. */
   @ParameterizedTest
-  @ValueSource(strings = {"ADAPTIVE", "MAP"})
-  void materializerRetractsRowsRestoredWithKeysOfAllColumns(String strategy) {
-    String query =
-        "SELECT o.sku, o.id + p.sku * %s FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
-    String prefix = "table.exec.sink.upsert-materialize-strategy.";
-    Map<String, String> settings = new HashMap<>();
-    settings.put("parallelism.default", "1");
-    settings.put(prefix + "type", strategy);
-    settings.put(prefix + "adaptive.threshold.low", "1");
-    settings.put(prefix + "adaptive.threshold.high", "2");
-    JobID job = submitStatement(formatInsert(query.formatted("p.sku")), settings);
-    waitForSinkRow(1);
-    orders.upsertRow(createRow(2, 1));
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 3)));
-    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
-    job = submitStatement(formatInsert(query.formatted("RAND_INTEGER(1)")), settings);
-
-    orders.deleteRow(Row.of("id", 2));
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+  @ValueSource(strings = {"LEGACY", "ADAPTIVE", "MAP"})
+  void randomValueBeforeMaterializerIsRefused(String strategy) {
+    checkRefused(
+        formatInsert(
+            "SELECT o.sku, o.id + p.sku * RAND_INTEGER(1) FROM orders o JOIN products p ON p.id = o.sku"
+                + DEDUPLICATE),
+        Map.of(MATERIALIZER_STRATEGY, strategy),
+        "the state of SinkMaterializer");
   }
 
-  /** The second query retracts another value than the first has stored, as earlier releases did. */
   @Test
-  @ExpectedFailure(bug = "flink-savepoint-has-retracted-rows", symptom = STALE_ROW)
-  void rowWhoseRetractionWasDroppedBeforeSavepointDoesNotReturn() {
-    String query =
-        "SELECT o.id, p.sku * (%s) FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
-    JobID job = startJob(query.formatted("p.sku"));
-    waitForSinkRow(1);
-    job = resumeJob(query.formatted("p.sku + 1"), flink.stopWithSavepoint(job, false));
-    orders.upsertRow(createRow(1, 9));
-    cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, 90)));
-    job = resumeJob(query.formatted("RAND_INTEGER(1)"), flink.stopWithSavepoint(job, false));
+  void joinThatResumesWithEditedExpressionIsRefused() {
+    String statement =
+        formatInsert(
+            "SELECT o.id, p.sku * (%s) FROM orders o JOIN products p ON p.id = o.sku"
+                + DEDUPLICATE);
 
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).as("the final rows").doesNotContain(FIRST_ROW, createRow(1, 90));
-  }
-
-  /** Before another connector's sink, Flink's materializer acts as in earlier releases. */
-  @ParameterizedTest
-  @ValueSource(strings = {"LEGACY", "MAP"})
-  void joinAcceptsUpdateOfRowThatWasUpdatedBeforeUpgrade(String strategy) {
-    sink = createTable("wide_sink", "id INT, sku INT, nonce INT");
-    products.upsertRow(createRow(5, 5));
-    String query =
-        " SELECT o.id, record_id(o.id, p.sku), RAND_INTEGER(2000000000 + p.sku) FROM orders o JOIN products p ON p.id = o.sku ON CONFLICT DO DEDUPLICATE";
-    Map<String, String> settings = new HashMap<>(Map.of(MATERIALIZER_STRATEGY, strategy));
-    settings.put("parallelism.default", "1");
-    JobID job = submitStatement("INSERT INTO foreign_sink" + query, settings);
-    waitForRecordedIds(Set.of(1));
-    orders.upsertRow(createRow(1, 9));
-    orders.upsertRow(createRow(3, 9));
-    waitForRecordedIds(Set.of(3));
-    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
-    job = submitStatement(formatInsert(query), settings);
-
-    orders.upsertRow(createRow(1, 5));
-
-    assertThat(drainJob(job))
-        .extracting(row -> row.getValue("id"), row -> row.getValue("sku"))
-        .containsOnly(tuple(1, 5), tuple(9, 9));
+    checkEditRefused(statement.formatted("p.sku"), statement.formatted("p.sku + 1"), Map.of());
   }
 
   @ParameterizedTest
@@ -685,53 +542,20 @@ class UnsafeOptionsIT {
           VALUE    | orders UNION ALL SELECT id, sku FROM orders WHERE sku >= 1
           ADAPTIVE | orders UNION ALL SELECT id, sku FROM products WHERE sku > 9
           LEGACY   | orders JOIN (SELECT sku product FROM products) ON sku = product
-          LEGACY   | changes WHERE change_offset >= 0 AND sku < 5 UNION ALL SELECT id, sku FROM changes WHERE sku >= 5
           """)
-  @ExpectedFailure(bug = "flink-edited-conflict-clause-keeps-deleted-rows", symptom = STALE_ROW)
-  void materializerDeletesRowsOfFormerExpression(String strategy, String from) {
+  void materializerThatResumesWithEditedExpressionIsRefused(String strategy, String from) {
     String statement =
         formatInsert("SELECT id, sku * %d FROM " + from + " ON CONFLICT DO DEDUPLICATE");
-    List.of(2, 3).forEach(id -> orders.upsertRow(createRow(id, 1)));
-    Map<String, String> settings = new HashMap<>(Map.of(MATERIALIZER_STRATEGY, strategy));
-    settings.put("parallelism.default", "1");
-    JobID job = submitStatement(statement.formatted(2), settings);
-    List.of(1, 2, 3).forEach(this::waitForSinkRow);
-    // The second resumption has no edit, and rescales.
-    for (String parallelism : List.of("1", "2")) {
-      settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
-      settings.put("parallelism.default", parallelism);
-      job = submitStatement(statement.formatted(3), settings);
-    }
 
-    orders.deleteRow(Row.of("id", 1));
-    orders.upsertRow(createRow(2, 9));
-    orders.deleteRow(Row.of("id", 2));
-
-    assertThat(drainJob(job))
-        .extracting(row -> row.getValue("id"))
-        .contains(3, 9)
-        .as("the final rows")
-        .doesNotContain(1, 2)
-        .hasSize(2);
+    checkEditRefused(
+        statement.formatted(2), statement.formatted(3), Map.of(MATERIALIZER_STRATEGY, strategy));
   }
 
   @Test
-  @ExpectedFailure(bug = "flink-edited-conflict-clause-keeps-deleted-rows", symptom = STALE_ROW)
-  void materializerThatKeepsTheFirstRowDeletesRowOfFormerExpression() {
-    String query = "SELECT sku, record_id(id, id) * %d FROM timed_changes ON CONFLICT DO NOTHING";
-    JobID job = startJob(query.formatted(2));
-    waitForRecordedIds(Set.of(1));
-    job = resumeJob(query.formatted(3), flink.stopWithSavepoint(job, false));
-
-    orders.deleteRow(Row.of("id", 1));
-    orders.upsertRow(LAST_ROW);
-    waitForRecordedIds(Set.of(9));
-    flink.stopWithSavepoint(job, true);
-
-    assertThat(cluster.scanRows(sink.getInfo().name()))
-        .contains(createRow(9, 27))
-        .as("the final rows")
-        .doesNotContain(createRow(1, 2));
+  void materializerThatKeepsTheFirstRowIsRefused() {
+    checkRefused(
+        "SELECT sku, id * 2 FROM timed_changes ON CONFLICT DO NOTHING",
+        "Use ON CONFLICT DO DEDUPLICATE");
   }
 
   /** Once the table has an unused column, the planner reorders the scan's fields. */
@@ -752,166 +576,61 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).containsOnly(createRow(1, 4), createRow(9, 18));
   }
 
-  /** The retraction belongs to a row that the former filter has dropped. */
   @ParameterizedTest
   @CsvSource({
     "WHERE id + 1 <> 3, WHERE id + 1 <> 0",
     "WHERE region < 2, WHERE id + 1 <> 0",
     "JOIN products p ON p.id = o.sku AND o.id <= p.sku, JOIN products p ON p.id = o.sku AND o.id <= p.sku * 2"
   })
-  void materializerKeepsOtherRowOfKeyAfterEditOfFilter(String formerFilter, String editedFilter) {
+  void materializerThatResumesWithEditedFilterIsRefused(String formerFilter, String editedFilter) {
     String query = "SELECT o.sku, o.id * 2 FROM orders o %s ON CONFLICT DO DEDUPLICATE";
     orders = createTable("regional_orders", "id INT, sku INT, region INT");
     products.upsertRow(createRow(3, 3));
     orders.upsertRow(createRow(1, 1).withValue("region", 1));
     orders.upsertRow(createRow(2, 1).withValue("region", 2));
     orders.upsertRow(createRow(3, 3).withValue("region", 1));
-    JobID job = startJob(query.formatted(formerFilter));
-    List.of(1, 3).forEach(this::waitForSinkRow);
-    job = resumeJob(query.formatted(editedFilter), flink.stopWithSavepoint(job, false));
 
-    orders.deleteRow(Row.of("id", 2));
-
-    assertThat(drainJob(job)).containsOnly(createRow(1, 2), createRow(3, 6), createRow(9, 18));
+    checkEditRefused(
+        formatInsert(query.formatted(formerFilter)),
+        formatInsert(query.formatted(editedFilter)),
+        Map.of());
   }
 
-  /** Before another connector's sink, Flink's materializer acts as in earlier releases. */
+  /** The resumed job gets the materializer's state, and its sink has none. */
   @Test
-  void materializerKeepsOtherRowOfKeyAfterUpgradeWithEditOfFilter() {
-    String query =
-        " SELECT sku, record_id(id, id), 0 FROM orders WHERE id + 1 <> %d ON CONFLICT DO DEDUPLICATE";
-    Row storedRow = FIRST_ROW.withValue("nonce", 0);
+  void stateOfOtherConnectorsSinkIsRefusedIfTheTableHasRows() {
+    String query = " SELECT sku, record_id(id, id), 0 FROM orders WHERE id + 1 <> %d" + DEDUPLICATE;
     sink = createTable("wide_sink", "id INT, sku INT, nonce INT");
-    sink.upsertRow(storedRow);
-    List.of(createRow(2, 1), createRow(3, 3)).forEach(orders::upsertRow);
+    sink.upsertRow(FIRST_ROW.withValue("nonce", 0));
     JobID job =
         submitStatement(
             "INSERT INTO foreign_sink" + query.formatted(3), Map.of("parallelism.default", "1"));
-    waitForRecordedIds(Set.of(1, 3));
+    waitForRecordedIds(Set.of(1));
+
     job = resumeJob(query.formatted(0), flink.stopWithSavepoint(job, false));
 
-    orders.deleteRow(Row.of("id", 2));
-
-    assertThat(drainJob(job)).containsOnly(storedRow, LAST_ROW.withValue("nonce", 0));
+    assertThat(flink.waitForFailure(job)).contains("would never delete");
   }
 
-  /** With filters on the key, no row moves, and the planner can drop retractions. */
   @ParameterizedTest
-  @CsvSource({"sku < 5, sku >= 5", "id < 5, id >= 5"})
-  void unionWithPlanOfUnbufferedSavepointKeepsMovedRows(String firstFilter, String secondFilter) {
-    String statement = formatUnbufferedUnion(firstFilter, secondFilter, "");
-    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
-    JobID job = submitWithUnbufferedPlan(statement, Map.of());
-    ids.forEach(id -> orders.upsertRow(createRow(id, 2 + id % 2 * 5)));
-    waitForSinkRow(139);
-    job =
-        submitStatement(
-            statement,
-            Map.of(
-                "parallelism.default",
-                "1",
-                "execution.state-recovery.path",
-                flink.stopWithSavepoint(job, false)));
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    sku < 5                           | sku >= 5                           | Write one INSERT
+    id < 5                            | id >= 5                            | Write one INSERT
+    TO_TIMESTAMP_LTZ(sku, 0) > NOW()  | TO_TIMESTAMP_LTZ(sku, 0) <= NOW()  | the current time
+    """)
+  void unbufferedStatementsOfOneSinkAreRefused(
+      String firstFilter, String secondFilter, String expectedMessage) {
+    String query = "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders WHERE ";
+    String statementSet = formatStatementSet(query + firstFilter, query + secondFilter);
 
-    List<Row> movedRows = ids.stream().map(id -> createRow(id, 7 - id % 2 * 5)).toList();
-    movedRows.forEach(orders::upsertRow);
-    orders.upsertRow(createRow(1, 2));
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsAll(movedRows).hasSize(ids.size() + 1);
-  }
-
-  /** The planner drops the retraction of an update before a lookup join. */
-  @Test
-  void unionOfLookupsWithPlanOfUnbufferedSavepointDeletesMovedRow() {
-    String insert =
-        formatInsert(
-            "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, p.sku"
-                + LOOKUP_JOIN
-                + " WHERE p.sku ");
-    products.upsertRow(createRow(2, 2));
-    products.upsertRow(createRow(7, 7));
-    JobID job =
-        submitWithUnbufferedPlan(
-            "EXECUTE STATEMENT SET BEGIN %1$s < 5; %1$s >= 5; END".formatted(insert), Map.of());
-    for (int sku : List.of(2, 7)) {
-      orders.upsertRow(createRow(1, sku));
-      cluster.waitForRows(sink.getInfo().name(), Set.of(createRow(1, sku)));
-    }
-
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsOnly(LAST_ROW);
-  }
-
-  @Test
-  void unionWithPlanOfUnbufferedSavepointDeletesExpiredRow() {
-    String time = "TO_TIMESTAMP_LTZ(sku, 0)";
-    JobID job =
-        submitWithUnbufferedPlan(
-            formatUnbufferedUnion(time + " > NOW()", time + " <= NOW()", ""), Map.of());
-    orders.upsertRow(createRow(3, 3));
-    waitForSinkRow(3);
-
-    deleteOrderAfterExpiry(2);
-
-    assertThat(drainJob(job)).containsOnly(FIRST_ROW, createRow(3, 3), UNEXPIRED_ROW, LAST_ROW);
-  }
-
-  @Test
-  void unionWithPlanOfUnbufferedSavepointKeepsMovedRowsBesideOtherSink() {
-    checkMoveBesideOtherSink("SELECT id, sku FROM orders");
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "flink-unbuffered-union-deletes-moved-row",
-      symptom = "the rows after the move")
-  void unionWithPlanOfUnbufferedSavepointKeepsMovedRowsBesideDeeperSink() {
-    checkMoveBesideOtherSink(
-        "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT o.id, p.sku * 0 + o.sku FROM orders o LEFT JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.id = o.sku - o.sku + 1");
-  }
-
-  /** Without a buffer timeout, the writer gets all changes of one branch before the other's. */
-  private void checkMoveBesideOtherSink(String otherQuery) {
-    String copyName = createTable("copy").getInfo().name();
-    JobID job =
-        submitWithUnbufferedPlan(
-            formatUnbufferedUnion(
-                "sku < 5", "sku >= 5", "INSERT INTO " + copyName + " " + otherQuery + ";"),
-            Map.of("execution.buffer-timeout.enabled", "false"));
-    orders.upsertRow(createRow(2, 7));
-    cluster.waitForRows(copyName, Set.of(FIRST_ROW, createRow(2, 7)));
-
-    Set<Row> movedRows = Set.of(createRow(1, 7), createRow(2, 1));
-    movedRows.forEach(orders::upsertRow);
-    cluster.waitForRows(copyName, movedRows);
-    flink.stopWithSavepoint(job, true);
-
-    assertThat(cluster.scanRows(sink.getInfo().name()))
-        .as("the rows after the move")
-        .isEqualTo(movedRows);
-  }
-
-  private String formatUnbufferedUnion(
-      String firstFilter, String secondFilter, String otherStatements) {
-    String insert =
-        formatInsert("/*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders WHERE ");
-    return "EXECUTE STATEMENT SET BEGIN %s; %s; %s END"
-        .formatted(insert + firstFilter, insert + secondFilter, otherStatements);
-  }
-
-  /** The savepoint of another job without a buffer selects the plan, and gives it no state. */
-  private JobID submitWithUnbufferedPlan(String statement, Map<String, String> overrides) {
-    JobID otherJob =
-        submitStatement(
-            formatInsert("SELECT id, sku FROM orders"), Map.of("parallelism.default", "1"));
-    waitForSinkRow(1);
-    Map<String, String> settings = new HashMap<>(overrides);
-    settings.put("parallelism.default", "1");
-    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(otherJob, false));
-    settings.put("execution.state-recovery.ignore-unclaimed-state", "true");
-    return submitStatement(statement, settings);
+    checkRefused(statementSet, Map.of(), expectedMessage);
+    checkRefused(
+        statementSet.replace("END", "INSERT INTO products SELECT id, sku FROM orders; END"),
+        Map.of(),
+        expectedMessage);
   }
 
   @Test
@@ -941,15 +660,15 @@ class UnsafeOptionsIT {
   /** Rows move in both directions, so either order of the branches has an overtaken retraction. */
   @ParameterizedTest
   @ValueSource(strings = {"true", "false"})
-  void olderRowsThatMoveBetweenStatementsWithEqualValuesStay(String chainsOperators) {
+  void olderRowsThatMoveBetweenBranchesWithEqualValuesStay(String chainsOperators) {
     List<Integer> ids = IntStream.range(100, 140).boxed().toList();
     ids.forEach(id -> orders.upsertRow(createRow(id, 9 + id % 2 * 10)));
     JobID job =
         submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-                .formatted(
-                    formatInsert("SELECT id, sku - 10" + FROM_LATEST + " WHERE sku >= 10"),
-                    formatInsert("SELECT id, sku" + FROM_LATEST + " WHERE sku < 10")),
+            formatInsert(
+                formatUnion(
+                    "SELECT id, sku - 10" + FROM_LATEST + " WHERE sku >= 10",
+                    "SELECT id, sku" + FROM_LATEST + " WHERE sku < 10")),
             Map.of(
                 "parallelism.default", "1", "pipeline.operator-chaining.enabled", chainsOperators));
 
@@ -963,48 +682,28 @@ class UnsafeOptionsIT {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 0})
-  void statementSetThatResumesInOtherOrderOrWithOtherFiltersDeletesRow(int bound) {
-    String statement = "EXECUTE STATEMENT SET BEGIN %s; %s; END";
-    String below = formatInsert("SELECT id, sku FROM orders WHERE sku < ");
-    String above = formatInsert("SELECT id, sku FROM orders WHERE sku >= ");
-    JobID job = submitStatement(statement.formatted(below + 5, above + 5), Map.of());
-    waitForSinkRow(1);
-    job =
-        submitStatement(
-            statement.formatted(above + bound, below + bound),
-            Map.of("execution.state-recovery.path", flink.stopWithSavepoint(job, false)));
+  void unionThatResumesInOtherOrderOrWithOtherFiltersIsRefused(int bound) {
+    String below = "SELECT id, sku FROM orders WHERE sku < ";
+    String above = "SELECT id, sku FROM orders WHERE sku >= ";
 
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+    checkEditRefused(
+        formatInsert(formatUnion(below + 5, above + 5)),
+        formatInsert(formatUnion(above + bound, below + bound)),
+        Map.of());
   }
 
   @Test
-  void statementSetThatResumesWithoutOneTimeFilterDeletesRow() {
-    String timeFilter = " AND TO_TIMESTAMP_LTZ(sku, 0) < NOW()";
-    String statement =
-        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-            .formatted(
-                formatInsert("SELECT id, sku FROM orders WHERE sku < 5%s"),
-                formatInsert("SELECT id, sku FROM orders WHERE sku >= 5" + timeFilter));
-    JobID job = submitStatement(statement.formatted(timeFilter), Map.of());
-    waitForSinkRow(1);
-    job =
-        submitStatement(
-            statement.formatted(""),
-            Map.of("execution.state-recovery.path", flink.stopWithSavepoint(job, false)));
-
-    orders.upsertRow(createRow(1, 2));
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+  void statementSetWithOneTimeFilterIsRefused() {
+    checkSetRefused(
+        VOLATILE_VALUE,
+        "SELECT id, sku FROM orders WHERE sku < 5",
+        "SELECT id, sku FROM orders WHERE sku >= 5 AND TO_TIMESTAMP_LTZ(sku, 0) < NOW()");
   }
 
   /** The second branch has the parallelism 1, and the union that of the first. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "EXECUTE STATEMENT SET BEGIN %1$s %2$s; %1$s %3$s; END",
         "%1$s %2$s UNION ALL %3$s ON CONFLICT DO DEDUPLICATE",
         "%1$s SELECT id, ABS(sku) FROM (%2$s UNION ALL %3$s) WHERE id + sku <> -1 ON CONFLICT DO DEDUPLICATE"
       })
@@ -1058,23 +757,17 @@ class UnsafeOptionsIT {
         .doesNotContain("\"REBALANCE\"");
   }
 
-  /** With the hint, Flink does not merge the sinks. */
   @Test
-  void mirroredStatementsOfSharedWriterKeepEachOthersRows() {
+  void mirroredBranchesKeepEachOthersRows() {
     String query =
         " SELECT x.id, x.sku FROM %s x JOIN %s y ON x.id = y.id WHERE x.sku > y.sku OR x.sku = 9";
     List<Integer> ids = IntStream.range(100, 140).boxed().toList();
     ids.forEach(id -> products.upsertRow(createRow(id, 5)));
     ids.forEach(id -> orders.upsertRow(createRow(id, 3 + id % 2 * 4)));
-    JobID job =
-        submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-                .formatted(
-                    formatInsert(query.formatted("orders", "products")),
-                    formatInsert(
-                        "/*+ OPTIONS('sink.rollback' = 'true') */"
-                            + query.formatted("products", "orders"))),
-            Map.of());
+    String first = query.formatted("orders", "products");
+    String second = query.formatted("products", "orders");
+    checkSetRefused(UNION_ADVICE, first, "/*+ OPTIONS('sink.rollback' = 'true') */" + second);
+    JobID job = submitStatement(formatInsert(formatUnion(first, second)), Map.of());
     ids.forEach(this::waitForSinkRow);
 
     // Rows move in both directions, so either order of the statements has a late retraction.
@@ -1084,13 +777,12 @@ class UnsafeOptionsIT {
   }
 
   @Test
-  void sharedWriterKeepsOtherStatementsRowAfterColumnsAreAddedToTheSources() {
+  void unionKeepsOtherBranchsRowAfterColumnsAreAddedToTheSources() {
     String statement =
-        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-            .formatted(
-                formatInsert("SELECT id, sku + 1 FROM products WHERE sku < 9"),
-                formatInsert(
-                    "/*+ OPTIONS('sink.rollback' = 'true') */ SELECT id, sku FROM orders WHERE sku > 2"));
+        formatInsert(
+            formatUnion(
+                "SELECT id, sku + 1 FROM products WHERE sku < 9",
+                "SELECT id, sku FROM orders WHERE sku > 2"));
     JobID job = submitStatement(statement, Map.of());
     waitForSinkRow(1);
     orders.upsertRow(createRow(1, 7));
@@ -1105,62 +797,47 @@ class UnsafeOptionsIT {
     assertThat(drainJob(job)).containsOnly(createRow(1, 2), LAST_ROW);
   }
 
-  /** The second statement retracts a row of id 1 that precedes the job. */
   @Test
-  void retractionOfUnseenRowKeepsRowOfOtherEditedStatement() {
+  void unionWithSourceFromLatestThatResumesWithEditedBranchIsRefused() {
     String statement =
-        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-            .formatted(
-                formatInsert("SELECT id, sku * %d FROM orders"),
-                formatInsert(
-                    "SELECT id, sku + 1 FROM products /*+ OPTIONS('scan.startup.mode' = 'latest') */"));
-    JobID job = submitStatement(statement.formatted(2), Map.of());
-    orders.upsertRow(createRow(2, 1));
-    waitForSinkRow(2);
-    // The second resumption has no edit, and rescales.
-    for (String parallelism : List.of("2", "3")) {
-      String savepoint = flink.stopWithSavepoint(job, false);
-      job =
-          submitStatement(
-              statement.formatted(3),
-              Map.of(
-                  "parallelism.default", parallelism, "execution.state-recovery.path", savepoint));
-    }
+        formatInsert(
+            formatUnion(
+                "SELECT id, sku * %d FROM orders",
+                "SELECT id, sku + 1 FROM products /*+ OPTIONS('scan.startup.mode' = 'latest') */"));
 
-    orders.deleteRow(Row.of("id", 2));
-    products.deleteRow(Row.of("id", 1));
-    products.upsertRow(createRow(3, 3));
-    waitForSinkRow(3);
-
-    assertThat(drainJob(job)).containsOnly(createRow(1, 2), createRow(3, 4), createRow(9, 27));
+    checkEditRefused(statement.formatted(2), statement.formatted(3), Map.of());
   }
 
   /** The first statement gains a projection, and the second's materializer a field. */
   @ParameterizedTest
   @ValueSource(strings = {"id, sku FROM orders", "sku, id FROM orders ON CONFLICT DO DEDUPLICATE"})
-  @ExpectedFailure(
-      bug = "flink-added-sink-column-refuses-savepoint",
-      symptom = "Cannot map checkpoint/savepoint state|StateMigrationException")
-  void statementSetResumesAfterColumnIsAddedToItsSink(String query) {
+  void savepointNeedsTheEarlierColumnsOfItsSink(String query) {
     String statement =
-        "EXECUTE STATEMENT SET BEGIN %1$s %2$s; %1$s id, sku FROM products WHERE sku > 9; END"
-            .formatted(
-                formatInsert("/*+ OPTIONS('sink.delete-mode' = 'row') */ (id, sku) SELECT"), query);
-    JobID job = submitStatement(statement, Map.of());
+        "INSERT INTO %s /*+ OPTIONS('sink.delete-mode' = 'row') */ (id, sku) SELECT " + query;
+    JobID job = submitStatement(statement.formatted(sink.getInfo().name()), Map.of());
     waitForSinkRow(1);
-    String savepoint = flink.stopWithSavepoint(job, false);
+    var settings =
+        Map.of(
+            "execution.state-recovery.path",
+            flink.stopWithSavepoint(job, false),
+            "restart-strategy.type",
+            "none");
     addColumn(sink);
 
-    job =
-        submitStatement(
-            statement,
-            Map.of("execution.state-recovery.path", savepoint, "restart-strategy.type", "none"));
-    orders.deleteRow(Row.of("id", 1));
+    assertThat(
+            flink.waitForFailure(
+                () -> submitStatement(statement.formatted(sink.getInfo().name()), settings)))
+        .containsAnyOf(EDITED_PLAN, FlinkCluster.UNMAPPED_STATE, "StateMigrationException");
 
+    TableEnvironment environment = createEnvironment(settings);
+    environment.executeSql(
+        "CREATE TEMPORARY TABLE narrow_sink (id INT PRIMARY KEY NOT ENFORCED, sku INT) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')"
+            .formatted(cluster.processes.getServers(), sink.getInfo().name()));
+    job = FlinkCluster.submitJob(environment, statement.formatted("narrow_sink"));
+    orders.deleteRow(Row.of("id", 1));
     assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsOnly(9);
   }
 
-  /** The filter drops each key's first version, and passes its retraction. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -1168,18 +845,9 @@ class UnsafeOptionsIT {
         "id, 9 FROM changes WHERE change_offset + 1000000000 > 1000000040 + SIGN(UNIX_TIMESTAMP()) - 1",
         "id, sku FROM orders /*+ OPTIONS('scan.startup.mode' = 'latest') */ WHERE TO_TIMESTAMP_LTZ(sku, 0) < NOW()"
       })
-  void unseenRowsThatMoveBetweenStatementsWithUnstableFiltersStay(String query) {
-    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
-    ids.forEach(id -> orders.upsertRow(createRow(id, 1 + id % 2 * 6)));
-    JobID job =
-        submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %1$s AND sku < 5; %1$s AND sku >= 5; END"
-                .formatted(formatInsert("SELECT " + query)),
-            Map.of("parallelism.default", "1"));
-
-    ids.forEach(id -> orders.upsertRow(createRow(id, 7 - id % 2 * 6)));
-
-    assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsAll(ids);
+  void statementsWithVolatileFiltersAreRefused(String query) {
+    checkSetRefused(
+        VOLATILE_VALUE, "SELECT " + query + " AND sku < 5", "SELECT " + query + " AND sku >= 5");
   }
 
   @ParameterizedTest
@@ -1187,55 +855,39 @@ class UnsafeOptionsIT {
       strings = {
         "timed_changes WHERE COALESCE(TO_TIMESTAMP_LTZ(sku, 0), changed_at) > NOW()",
         "timed_changes WHERE LEAST(TO_TIMESTAMP_LTZ(sku, 0), changed_at + INTERVAL '1' DAY) > NOW()",
-        "expiring_changes /*+ OPTIONS('scan.watermark-pushdown' = 'false') */ WHERE expires_at > NOW()"
+        "expiring_changes  WHERE expires_at > NOW()"
       })
-  void statementSetDeletesRowThatExpiredDespiteMetadataInItsFilter(String filteredTable) {
-    JobID job =
-        submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-                .formatted(
-                    formatInsert("SELECT id, sku FROM " + filteredTable),
-                    formatInsert(
-                        "SELECT id, sku FROM orders WHERE TO_TIMESTAMP_LTZ(sku, 0) <= NOW()")),
-            Map.of("parallelism.default", "1"));
-    waitForSinkRow(1);
-
-    deleteOrderAfterExpiry(2);
-
-    assertThat(drainJob(job)).containsOnly(FIRST_ROW, UNEXPIRED_ROW, LAST_ROW);
+  void filterOnExpiryIsRefusedDespiteMetadata(String filteredTable) {
+    String unexpired = "SELECT id, sku FROM " + filteredTable;
+    checkRefused(unexpired, VOLATILE_VALUE);
+    checkSetRefused(
+        VOLATILE_VALUE,
+        unexpired,
+        "SELECT id, sku FROM orders WHERE TO_TIMESTAMP_LTZ(sku, 0) <= NOW()");
   }
 
   /** With the hint, Flink does not merge the sinks. */
   @ParameterizedTest
-  @ValueSource(strings = {"", "/*+ OPTIONS('sink.rollback' = 'true') */"})
-  void retractionThatTakesOtherStatementThanItsRowDeletesIt(String hint) {
+  @ValueSource(
+      strings = {
+        "",
+        "/*+ OPTIONS('sink.buffering' = 'none') */",
+        "/*+ OPTIONS('sink.rollback' = 'true') */"
+      })
+  void statementsWithLookupJoinsAreRefused(String hint) {
     String query = " SELECT o.id, p.sku" + LOOKUP_JOIN + " WHERE p.sku ";
-    JobID job =
-        submitStatement(
-            "EXECUTE STATEMENT SET BEGIN %s; %s; END"
-                .formatted(formatInsert(query + "< 5"), formatInsert(hint + query + ">= 5")),
-            Map.of());
-    waitForSinkRow(1);
-
-    products.upsertRow(createRow(1, 7));
-    orders.deleteRow(Row.of("id", 1));
-
-    assertThat(drainJob(job)).containsOnly(LAST_ROW);
+    checkSetRefused(INNER_LOOKUP, query + "< 5", hint + query + ">= 5");
   }
 
   @Test
-  void sinkWithoutBufferingResumesBesideOtherSinkOfItsTable() {
+  void sinkWithoutBufferingBesideOtherSinkOfItsTableIsRefused() {
     String statement =
         "EXECUTE STATEMENT SET BEGIN %s; %s; END"
             .formatted(
                 formatInsert(
                     "/*+ OPTIONS('sink.buffering' = 'none') */ SELECT id, sku FROM orders"),
                 formatInsert("SELECT -id, sku FROM products ON CONFLICT DO DEDUPLICATE"));
-    String savepoint = flink.stopWithSavepoint(submitStatement(statement, Map.of()), false);
-
-    JobID job = submitStatement(statement, Map.of("execution.state-recovery.path", savepoint));
-
-    assertThat(drainJob(job)).contains(FIRST_ROW, LAST_ROW);
+    checkRefused(statement, Map.of(), UNION_ADVICE);
   }
 
   @ParameterizedTest
@@ -1263,6 +915,47 @@ class UnsafeOptionsIT {
     assertThat(cluster.scanRows(sink.getInfo().name())).containsOnly(createRow(1, 4));
   }
 
+  private void checkRefused(String query, String expectedMessage) {
+    checkRefused(formatInsert(query), Map.of(), expectedMessage);
+  }
+
+  private void checkRefused(
+      String statement, Map<String, String> settings, String expectedMessage) {
+    assertThatThrownBy(() -> submitStatement(statement, settings))
+        .isInstanceOf(UnsupportedPlanException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private void checkSetRefused(String expectedMessage, String... queries) {
+    checkRefused(formatStatementSet(queries), Map.of(), expectedMessage);
+  }
+
+  /** The first job writes id 1, and the edited one must leave the table as it is. */
+  private void checkEditRefused(
+      String statement, String editedStatement, Map<String, String> settings) {
+    JobID job = submitStatement(statement, settings);
+    waitForSinkRow(1);
+    var resumed = new HashMap<>(settings);
+    resumed.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+    resumed.put("parallelism.default", "3");
+    Set<Row> rows = cluster.scanRows(sink.getInfo().name());
+    orders.upsertRow(LAST_ROW);
+
+    assertThat(flink.waitForFailure(submitStatement(editedStatement, resumed)))
+        .contains(EDITED_PLAN);
+    assertThat(cluster.scanRows(sink.getInfo().name())).isEqualTo(rows);
+  }
+
+  private String formatStatementSet(String... queries) {
+    return Stream.of(queries)
+        .map(this::formatInsert)
+        .collect(joining("; ", "EXECUTE STATEMENT SET BEGIN ", "; END"));
+  }
+
+  private static String formatUnion(String... queries) {
+    return String.join(" UNION ALL ", queries) + DEDUPLICATE;
+  }
+
   private JobID startJob(String query) {
     return submitStatement(formatInsert(query), Map.of("parallelism.default", "1"));
   }
@@ -1282,7 +975,9 @@ class UnsafeOptionsIT {
   }
 
   private TableEnvironment createEnvironment(Map<String, String> settings) {
-    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+    var merged = new HashMap<>(FlinkCluster.CHECKPOINTS);
+    merged.putAll(settings);
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(merged));
     String declaration = "CREATE TEMPORARY TABLE %s WITH ('table' = '%2$s') LIKE %2$s";
     String ordersName = orders.getInfo().name();
     environment.executeSql(declaration.formatted("orders (now AS PROCTIME())", ordersName));
@@ -1320,26 +1015,6 @@ class UnsafeOptionsIT {
     return cluster.scanRows(sink.getInfo().name());
   }
 
-  /**
-   * Writes an order whose {@code sku} is its expiry in epoch seconds, and deletes it after that.
-   * {@link #UNEXPIRED_ROW} follows it, and shows that the statement for such orders has read it.
-   */
-  private void deleteOrderAfterExpiry(int id) {
-    int expirySecond = Math.toIntExact(Instant.now().getEpochSecond() + 2);
-    orders.upsertRow(createRow(id, expirySecond));
-    orders.upsertRow(UNEXPIRED_ROW);
-    waitForSinkRow(8);
-    // Both statements drop an order that expires between their evaluations of NOW().
-    assertThat(
-            sink.lookupRow(Row.of("id", id)).isPresent()
-                || expirySecond <= Instant.now().getEpochSecond())
-        .as("the order is in the sink or has expired")
-        .isTrue();
-    Polling.waitUntil(
-        "the order has expired", TIMEOUT, () -> expirySecond < Instant.now().getEpochSecond());
-    orders.deleteRow(Row.of("id", id));
-  }
-
   private static void waitForRecordedIds(Set<Integer> ids) {
     Polling.waitUntil(
         "the join has emitted ids " + ids, TIMEOUT, () -> RECORDED_IDS.containsAll(ids));
@@ -1348,13 +1023,6 @@ class UnsafeOptionsIT {
   private void waitForSinkRow(int id) {
     Polling.waitUntil(
         "the sink has id " + id, TIMEOUT, () -> sink.lookupRow(Row.of("id", id)).isPresent());
-  }
-
-  private void waitForSinkRowCount(JobID job, int rowCount) {
-    Polling.waitUntil(
-        "the job has ended or the sink has " + rowCount + " rows",
-        TIMEOUT,
-        () -> flink.hasEnded(job) || cluster.scanRows(sink.getInfo().name()).size() == rowCount);
   }
 
   private static void addColumn(Table table) {

@@ -1,10 +1,10 @@
 package io.lodestar.flink.plan;
 
-import static io.lodestar.flink.TaskEnvironments.readField;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.graph.Traverser;
+import io.lodestar.flink.FlinkInternals;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
-import org.apache.flink.runtime.checkpoint.CheckpointCoordinator;
-import org.apache.flink.runtime.checkpoint.DefaultCheckpointPlanCalculator;
-import org.apache.flink.runtime.executiongraph.ExecutionJobVertex;
 import org.apache.flink.runtime.jobgraph.JobVertex;
 import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
 import org.apache.flink.runtime.source.coordinator.SourceCoordinatorContext;
@@ -31,13 +28,13 @@ public final class JobOperator {
   private static final int RIGHT_INPUT_NUMBER = 2;
 
   private final StreamConfig config;
-  private final ClassLoader classLoader;
+
   private final OperatorDescription description;
   private final List<Output> outputs = new ArrayList<>();
 
-  private JobOperator(StreamConfig config, ClassLoader classLoader, String description) {
+  private JobOperator(StreamConfig config, String description) {
     this.config = config;
-    this.classLoader = classLoader;
+
     this.description = OperatorDescription.parse(description);
   }
 
@@ -46,18 +43,16 @@ public final class JobOperator {
    * another one wraps.
    */
   public static Optional<JobOperator> findSource(SplitEnumeratorContext<?> enumeratorContext) {
-    if (!(enumeratorContext instanceof SourceCoordinatorContext)) {
+    if (!(enumeratorContext instanceof SourceCoordinatorContext<?> sourceContext)) {
       return Optional.empty();
     }
-    var context =
-        (OperatorCoordinator.Context)
-            readField(
-                SourceCoordinatorContext.class, "operatorCoordinatorContext", enumeratorContext);
+    OperatorCoordinator.Context context = FlinkInternals.getCoordinatorContext(sourceContext);
     if (context.getCheckpointCoordinator() == null) {
       return Optional.empty();
     }
     return readOperators(
-            listVertices(context.getCheckpointCoordinator()), context.getUserCodeClassloader())
+            FlinkInternals.listVertices(context.getCheckpointCoordinator()),
+            context.getUserCodeClassloader())
         .values()
         .stream()
         .filter(operator -> operator.config.getOperatorID().equals(context.getOperatorId()))
@@ -77,25 +72,8 @@ public final class JobOperator {
     return description;
   }
 
-  /** Returns whether this is a sink's materializer that finds a retracted row by all columns. */
-  public boolean isMaterializerOfAllColumns() {
-    return description.kind().equals("SinkMaterializer")
-        && SinkMaterializers.findIfComparingAllColumns(config.getStreamOperatorFactory(classLoader))
-            .isPresent();
-  }
-
   public List<Output> getOutputs() {
     return outputs;
-  }
-
-  /** Flink has no API for them. Every streaming job has a coordinator, for its savepoints. */
-  private static List<JobVertex> listVertices(CheckpointCoordinator coordinator) {
-    Object calculator =
-        readField(CheckpointCoordinator.class, "checkpointPlanCalculator", coordinator);
-    return ((List<?>)
-            readField(
-                DefaultCheckpointPlanCalculator.class, "jobVerticesInTopologyOrder", calculator))
-        .stream().map(vertex -> ((ExecutionJobVertex) vertex).getJobVertex()).toList();
   }
 
   private static Map<Integer, JobOperator> readOperators(
@@ -122,9 +100,7 @@ public final class JobOperator {
         operators.put(
             config.getVertexID(),
             new JobOperator(
-                config,
-                classLoader,
-                descriptions.size() == chain.size() ? descriptions.get(index) : ""));
+                config, descriptions.size() == chain.size() ? descriptions.get(index) : ""));
       }
     }
     for (StreamEdge edge : edges) {

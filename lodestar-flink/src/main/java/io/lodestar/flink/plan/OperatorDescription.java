@@ -6,36 +6,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.flink.api.dag.Transformation;
 
 /**
  * The planner's description of an operator, such as {@code [2]:Calc(select=[a, (b + 1) AS c])}. A
  * connector cannot access the plan itself.
  *
  * @param kind empty if the description has another form
- * @param attributes without the contents of their string literals
+ * @param attributes without the contents of their string literals; empty if they have another form
  */
 public record OperatorDescription(String kind, Map<String, String> attributes) {
-  /** Stands for a time format whose results have the order of the times. */
-  public static final String ORDERED_FORMAT_LITERAL = "'0'";
-
   private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*'");
-  private static final Pattern ORDERED_TIME_FORMAT =
-      Pattern.compile("'yyyy(\\W?MM(\\W?dd(\\W?HH(\\W?mm(\\W?ss)?)?)?)?)?'");
   private static final Pattern OPERATOR =
       Pattern.compile("(?:\\[\\d+]:)?(\\w+)\\((.*)\\)", Pattern.DOTALL);
   private static final Pattern ATTRIBUTE = Pattern.compile("(\\w+)=\\[(.*)]", Pattern.DOTALL);
   private static final String ALIAS_SEPARATOR = " AS ";
 
   public static OperatorDescription parse(String text) {
-    Matcher operator =
-        OPERATOR.matcher(
-            STRING_LITERAL
-                .matcher(text)
-                .replaceAll(
-                    literal ->
-                        ORDERED_TIME_FORMAT.matcher(literal.group()).matches()
-                            ? ORDERED_FORMAT_LITERAL
-                            : "''"));
+    Matcher operator = OPERATOR.matcher(STRING_LITERAL.matcher(text).replaceAll("''"));
     if (!operator.matches()) {
       return new OperatorDescription("", Map.of());
     }
@@ -43,11 +31,20 @@ public record OperatorDescription(String kind, Map<String, String> attributes) {
     for (String item : splitOutsideBrackets(operator.group(2), ", ")) {
       Matcher attribute = ATTRIBUTE.matcher(item);
       if (!attribute.matches()) {
-        return new OperatorDescription("", Map.of());
+        return new OperatorDescription(operator.group(1), Map.of());
       }
       attributes.put(attribute.group(1), attribute.group(2));
     }
     return new OperatorDescription(operator.group(1), attributes);
+  }
+
+  public static OperatorDescription of(Transformation<?> node) {
+    return parse(String.valueOf(node.getDescription()));
+  }
+
+  /** Returns the values of all attributes. */
+  public String joinAttributes() {
+    return String.join(" ", attributes.values());
   }
 
   /** Returns an empty string for a missing attribute. */

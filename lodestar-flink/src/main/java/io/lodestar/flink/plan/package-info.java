@@ -1,2 +1,2 @@
-/** The sink for upserts, partial updates and deletes. */
+/** What the connector can learn about a job's plan, and which plans it admits. */
 package io.lodestar.flink.plan;

@@ -2,17 +2,12 @@ package io.lodestar.flink.sink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableList;
 import io.lodestar.flink.TableBinding;
-import io.lodestar.flink.plan.OperatorDescription;
-import io.lodestar.flink.source.Savepoints;
 import java.time.Duration;
-import java.util.List;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ExecutionOptions;
-import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
@@ -26,7 +21,6 @@ import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.util.MathUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the operators of a {@link Buffering} before the writer. Their state is keyed, so that after
@@ -79,130 +73,32 @@ final class BufferTopology {
         : !(node instanceof PartitionTransformation) && node.getParallelism() != parallelism;
   }
 
+  /** {@code buffering} is {@code RETRACTIONS} or {@code CHECKPOINTS}. */
   static DataStream<RowData> addBuffers(
-      DataStream<RowData> partitioned, SinkInput input, boolean replacesNoBuffering) {
-    if (input.buffering() == Buffering.NONE) {
-      return needsUpsertUnionBuffer(input) ? addUpsertUnionBuffer(partitioned, input) : partitioned;
-    }
-    TableBinding binding = input.binding();
-    var upstream = new UpstreamGraph(partitioned);
-    DataStream<RowData> rows =
-        addInputOperator(
-            partitioned,
-            replacesNoBuffering ? Savepoints.RETRACTING_INPUT_NAME : "Input",
-            UnmatchedRetractions.installInLookupJoin(input).orElse(null),
-            binding);
-    UnionRows unionRows =
-        input.tracksUnionRows()
-            ? new UnionRows(
-                new FieldProjection(binding.rowType(), input.writtenFields()),
-                upstream.retractsUnseenRows(),
-                UnionBranches.installTagger(partitioned.getTransformation()))
-            : null;
-    return addKeyedBuffers(
-        rows, upstream, input, input.buffering(), binding.cluster().requestTimeout(), unionRows);
-  }
-
-  /** A union needs a buffer also if the job keeps the plan of a savepoint. */
-  private static boolean needsUpsertUnionBuffer(SinkInput input) {
-    StreamExecutionEnvironment environment = input.rows().getExecutionEnvironment();
-    return input.tracksUnionRows()
-        && !runsAsBatch(environment)
-        && !input.holdsFinalResult()
-        && !canMoveRowWithoutRetraction(input.rows().getTransformation())
-        && OperatorIds.areKeptByBuffers(input.rows());
-  }
-
-  /**
-   * Returns whether a row can leave a branch that emits no retraction, and so stay in the buffer.
-   */
-  private static boolean canMoveRowWithoutRetraction(Transformation<?> union) {
-    return UnionBranch.analyzeBranch(union, true).isUnstable()
-        || union.getTransitivePredecessors().stream()
-            .map(node -> OperatorDescription.parse(String.valueOf(node.getDescription())))
-            .anyMatch(description -> description.kind().equals("TemporalJoin"));
-  }
-
-  /** The planner may have dropped a branch's retractions, so each change replaces its row. */
-  private static DataStream<RowData> addUpsertUnionBuffer(
-      DataStream<RowData> partitioned, SinkInput input) {
-    TableBinding binding = input.binding();
-    var upstream = new UpstreamGraph(partitioned);
-    List<UnionBranch> branches =
-        UnionBranches.installTagger(partitioned.getTransformation()).stream()
-            .map(
-                branch ->
-                    new UnionBranch(
-                        branch.id(),
-                        /* isUpsert= */ true,
-                        /* isUnstable= */ false,
-                        /* reordersChanges= */ false,
-                        ImmutableList.of()))
-            .toList();
-    return addKeyedBuffers(
-        addInputOperator(partitioned, Savepoints.UPSERT_INPUT_NAME, null, binding),
-        upstream,
-        input,
-        Buffering.RETRACTIONS,
-        binding.cluster().requestTimeout(),
-        new UnionRows(
-            new FieldProjection(binding.rowType(), input.writtenFields()),
-            /* retractsUnseenRows= */ false,
-            branches));
-  }
-
-  /**
-   * An operator's generated id depends on whether its successor is chained to it. This one is
-   * chained wherever a writer would be, so savepoints resume with and without the shuffle.
-   */
-  private static DataStream<RowData> addInputOperator(
-      DataStream<RowData> rows,
-      String name,
-      @Nullable UnmatchedRetractions operator,
-      TableBinding binding) {
-    return addOperator(
-            rows,
-            "Input",
-            operator == null ? new StreamMap<RowData, RowData>(row -> row) : operator,
-            binding)
-        .name(name);
-  }
-
-  /** {@code rows} have the type of {@code input}. */
-  static DataStream<RowData> addKeyedBuffers(
-      DataStream<RowData> rows,
-      UpstreamGraph upstream,
-      SinkInput input,
+      DataStream<RowData> input,
+      TableBinding binding,
+      int[] writtenFields,
       Buffering buffering,
-      Duration requestTimeout,
-      @Nullable UnionRows unionRows) {
-    TableBinding binding = input.binding();
-    boolean isCheckpointed =
-        rows.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
-    // Without barrier alignment, a checkpoint contains changes that follow the sources' offsets.
-    // Flink also does not align the savepoints of a job without periodic checkpoints.
-    if (unionRows != null
-        && (!isCheckpointed
-            || rows.getExecutionEnvironment().getCheckpointingConsistencyMode()
-                == CheckpointingMode.AT_LEAST_ONCE)) {
-      unionRows = unionRows.withDuplicates();
-    }
+      boolean isInsertOnly) {
+    var upstream = new UpstreamGraph(input);
     var keySelector = new PrimaryKeySelector(binding);
-    var writtenProjection = new FieldProjection(binding.rowType(), input.writtenFields());
-    var keyProjection = new FieldProjection(binding.rowType(), keySelector.getKeyFields());
+    var writtenProjection = new FieldProjection(binding.rowType(), writtenFields);
+    // An operator's generated id depends on whether its successor is chained to it. This one is
+    // chained wherever a writer would be, so the input's ids do not depend on the buffering.
+    DataStream<RowData> rows =
+        addOperator(input, "Input", new StreamMap<RowData, RowData>(row -> row), binding);
     rows =
         addOperator(
             rows.keyBy(keySelector, Types.STRING),
             "RetractionBuffer",
-            input.holdsFinalResult()
-                ? new FinalResultBuffer(writtenProjection, keyProjection, unionRows)
+            !isInsertOnly && upstream.endsAfterTransientRows()
+                ? new FinalResultBuffer(writtenProjection)
                 : new RetractionBuffer(
-                    keyProjection,
+                    new FieldProjection(binding.rowType(), keySelector.getKeyFields()),
                     upstream.hasCompleteProgressMarkers(),
-                    isCheckpointed,
-                    upstream.keepsUpdatesBetweenBarriers() ? Duration.ZERO : requestTimeout,
-                    UnmatchedRetractions.isOperatorOf(rows.getTransformation()),
-                    unionRows),
+                    upstream.keepsUpdatesBetweenBarriers()
+                        ? Duration.ZERO
+                        : binding.cluster().requestTimeout()),
             binding);
     if (buffering == Buffering.RETRACTIONS) {
       return rows;
@@ -244,7 +140,7 @@ final class BufferTopology {
         : Buffering.RETRACTIONS;
   }
 
-  static SingleOutputStreamOperator<RowData> addOperator(
+  private static DataStream<RowData> addOperator(
       DataStream<RowData> input,
       String name,
       OneInputStreamOperator<RowData, RowData> operator,

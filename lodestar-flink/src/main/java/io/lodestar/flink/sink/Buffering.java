@@ -11,10 +11,13 @@ public enum Buffering {
   CHECKPOINTS,
   /**
    * Only retractions, until no new value can follow. Results appear without waiting for a
-   * checkpoint, but a failure can leave a transient result of a join or an aggregate in the table
-   * (journal/flink-sink-buffering.md). Choose it if every key is soon written again.
+   * checkpoint. It is refused for updates that pass a shuffle, because a failure could leave a
+   * transient row.
    */
   RETRACTIONS,
-  /** Nothing, and the sink adds no operator. For an input of inserts, upserts and final deletes. */
+  /**
+   * Nothing, and the sink adds no operator. For inserts, and for upserts and final deletes that
+   * pass no shuffle.
+   */
   NONE
 }

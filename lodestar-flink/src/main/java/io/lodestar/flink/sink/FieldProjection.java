@@ -2,9 +2,6 @@ package io.lodestar.flink.sink;
 
 import java.io.Serializable;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.utils.ProjectedRowData;
@@ -43,26 +40,6 @@ final class FieldProjection implements Serializable {
   /** Returns a copy, because the operator that emitted {@code row} may reuse it. */
   RowData projectRow(RowData row) {
     return serializer.copy(ProjectedRowData.from(fields).replaceRow(row));
-  }
-
-  /** Returns in how many of the projection's fields two whole rows differ. */
-  int countDifferences(RowData first, RowData second) {
-    return countDifferences(first, second, field -> true);
-  }
-
-  /** {@code isCompared} gets a field's index in the whole row. */
-  int countDifferences(RowData first, RowData second, IntPredicate isCompared) {
-    RowData firstFields = ProjectedRowData.from(fields).replaceRow(first);
-    RowData secondFields = ProjectedRowData.from(fields).replaceRow(second);
-    return (int)
-        IntStream.range(0, fields.length)
-            .filter(index -> isCompared.test(fields[index]))
-            .mapToObj(index -> getters[index])
-            .filter(
-                getter ->
-                    !Objects.deepEquals(
-                        getter.getFieldOrNull(firstFields), getter.getFieldOrNull(secondFields)))
-            .count();
   }
 
   /** Reverses {@link #projectRow}, with null in the other fields. */

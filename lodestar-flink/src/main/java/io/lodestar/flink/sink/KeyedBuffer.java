@@ -2,10 +2,10 @@ package io.lodestar.flink.sink;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
-import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.BoundedOneInput;
 import org.apache.flink.streaming.api.operators.InternalTimer;
@@ -27,8 +27,12 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
     implements OneInputStreamOperator<RowData, RowData>,
         Triggerable<String, Long>,
         BoundedOneInput {
-  static final String TIMER_NAME = "timers-v1";
-  static final String ROW_STATE_NAME = "rows-v1";
+  private static final String TIMER_NAME = "timers-v2";
+  private static final String ROW_STATE_NAME = "rows-v1";
+
+  /** The timers of release 0.3.0, whose state has no {@link PlanFingerprint}. */
+  private static final List<String> UNVERIFIED_TIMER_NAMES =
+      List.of("timers-v1", "final-timers-v1");
 
   private static final long serialVersionUID = 1L;
 
@@ -36,7 +40,6 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
   private final String timerName;
   private final ValueStateDescriptor<RowData> rowDescriptor;
   private transient @Nullable InternalTimerService<Long> timers;
-  private boolean isRestored;
 
   KeyedBuffer(FieldProjection projection) {
     this(projection, "");
@@ -51,18 +54,15 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
   }
 
   @Override
-  public void initializeState(StateInitializationContext context) throws Exception {
-    super.initializeState(context);
-    isRestored = context.isRestored();
-  }
-
-  final boolean isRestored() {
-    return isRestored;
-  }
-
-  @Override
   public void open() throws Exception {
     super.open();
+    for (String name : UNVERIFIED_TIMER_NAMES) {
+      getInternalTimerService(name, LongSerializer.INSTANCE, this)
+          .forEachEventTimeTimer(
+              (namespace, time) -> {
+                throw WriterState.createUnverifiedRowsException();
+              });
+    }
     timers = getInternalTimerService(timerName, LongSerializer.INSTANCE, this);
   }
 
@@ -105,7 +105,7 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
     releaseRows(Long.MAX_VALUE);
   }
 
-  final InternalTimerService<Long> getTimers() {
+  private InternalTimerService<Long> getTimers() {
     return requireNonNull(timers);
   }
 

@@ -1,29 +1,38 @@
 package io.lodestar.flink.sink;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.lodestar.client.Table;
 import io.lodestar.core.protocol.WriterToken;
+import io.lodestar.flink.FlinkInternals;
 import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
+import io.lodestar.flink.plan.UnsupportedPlanException;
 import java.io.IOException;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.flink.annotation.Internal;
+import org.apache.flink.api.common.operators.ProcessingTimeService;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsWriterState;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.table.data.RowData;
 import org.jspecify.annotations.Nullable;
 
@@ -36,26 +45,33 @@ public final class LodestarSink
     implements Sink<RowData>,
         SupportsPreWriteTopology<RowData>,
         SupportsWriterState<RowData, WriterState> {
-  private static final long serialVersionUID = 3L;
+  private static final long serialVersionUID = 4L;
 
   private final TableBinding binding;
   private final int[] writtenFields;
-  private final @Nullable DeleteMode deleteMode;
-  private final Buffering buffering;
-  private boolean rollsBack;
-  private final boolean isInsertOnly;
+  private @Nullable DeleteMode deleteMode;
+  private Buffering buffering = Buffering.AUTO;
+  private boolean rollsBack = true;
+  private boolean keepsExistingRows;
+  private boolean declaresInsertOnlyInput;
   private final UUID sinkId = UUID.randomUUID();
 
   /** Null until Flink adds the sink to a job graph. */
-  private @Nullable Boolean hasCheckpointBuffer;
+  private @Nullable Plan plan;
 
-  /** Whether a replay of any of the sink's inputs may end with other keys, or never end. */
-  private boolean needsRollbackOnFailover;
-
-  private boolean hasCompleteRetractions;
-  private boolean isKnownToRetract;
-  private boolean replacesNoBuffering;
-  private boolean sharesWriter;
+  /**
+   * What the writer must know about the operators before it.
+   *
+   * @param needsRollbackOnFailover whether a replay may end with other keys, or never end
+   * @param maintainsResult whether the input has updates, and never ends
+   */
+  private record Plan(
+      long fingerprint,
+      boolean hasMaterializer,
+      boolean hasCheckpointBuffer,
+      boolean needsRollbackOnFailover,
+      boolean maintainsResult)
+      implements Serializable {}
 
   /** Writes every field of the binding. They must include the primary key. */
   public LodestarSink(TableBinding binding) {
@@ -64,36 +80,15 @@ public final class LodestarSink
 
   /** Writes only the fields at these indexes. */
   public LodestarSink(TableBinding binding, int[] writtenFields) {
-    this(
-        binding,
-        Arrays.stream(writtenFields).sorted().toArray(),
-        null,
-        Buffering.AUTO,
-        true,
-        false);
-  }
-
-  private LodestarSink(
-      TableBinding binding,
-      int[] writtenFields,
-      @Nullable DeleteMode deleteMode,
-      Buffering buffering,
-      boolean rollsBack,
-      boolean isInsertOnly) {
-    List<String> names =
-        Arrays.stream(writtenFields).mapToObj(binding.rowType().getFieldNames()::get).toList();
+    this.binding = binding;
+    this.writtenFields = Arrays.stream(writtenFields).sorted().toArray();
+    List<String> names = listWrittenColumns();
     checkArgument(
         names.containsAll(binding.table().primaryKey()),
         "the columns %s must include the primary key %s of table '%s'",
         names,
         binding.table().primaryKey(),
         binding.tableName());
-    this.binding = binding;
-    this.writtenFields = writtenFields;
-    this.deleteMode = deleteMode;
-    this.buffering = buffering;
-    this.rollsBack = rollsBack;
-    this.isInsertOnly = isInsertOnly;
   }
 
   /**
@@ -102,12 +97,11 @@ public final class LodestarSink
    * changed.
    */
   public LodestarSink withDeleteMode(DeleteMode mode) {
-    return new LodestarSink(binding, writtenFields, mode, buffering, rollsBack, isInsertOnly);
+    return copyWith(copy -> copy.deleteMode = mode);
   }
 
   public LodestarSink withBuffering(Buffering newBuffering) {
-    return new LodestarSink(
-        binding, writtenFields, deleteMode, newBuffering, rollsBack, isInsertOnly);
+    return copyWith(copy -> copy.buffering = newBuffering);
   }
 
   /**
@@ -116,98 +110,118 @@ public final class LodestarSink
    * stay.
    */
   public LodestarSink withRollback(boolean isEnabled) {
-    return new LodestarSink(binding, writtenFields, deleteMode, buffering, isEnabled, isInsertOnly);
+    return copyWith(copy -> copy.rollsBack = isEnabled);
   }
 
-  /** Tells {@link Buffering#AUTO} that the input has no retractions. */
-  public LodestarSink withInsertOnlyInput() {
-    return new LodestarSink(binding, writtenFields, deleteMode, buffering, rollsBack, true);
+  /** Lets a job without state write updates into a table with rows, which it may never delete. */
+  public LodestarSink withExistingRowsKept(boolean isEnabled) {
+    return copyWith(copy -> copy.keepsExistingRows = isEnabled);
   }
 
   /**
-   * Declares that the input retracts each row that it replaces or deletes, with all fields. The
-   * other {@code with} methods reset this.
-   *
-   * @param isKnownToRetract false if the input may have only inserts
-   * @param replacesNoBuffering whether the table has the buffering {@code none}, which savepoints
-   *     then show
+   * Declares that the input has no retractions, so that the conditions for updates do not apply.
    */
-  @Internal
-  public LodestarSink withCompleteRetractions(
-      boolean isKnownToRetract, boolean replacesNoBuffering) {
-    LodestarSink copy = withBuffering(buffering);
-    copy.hasCompleteRetractions = true;
-    copy.isKnownToRetract = isKnownToRetract;
-    copy.replacesNoBuffering = replacesNoBuffering;
+  public LodestarSink withInsertOnlyInput() {
+    return copyWith(copy -> copy.declaresInsertOnlyInput = true);
+  }
+
+  private LodestarSink copyWith(Consumer<LodestarSink> change) {
+    var copy = new LodestarSink(binding, writtenFields);
+    copy.deleteMode = deleteMode;
+    copy.buffering = buffering;
+    copy.rollsBack = rollsBack;
+    copy.keepsExistingRows = keepsExistingRows;
+    copy.declaresInsertOnlyInput = declaresInsertOnlyInput;
+    change.accept(copy);
     return copy;
   }
 
-  /** Lets the sink join a {@link SinkGroup}. The {@code with} methods reset this. */
-  @Internal
-  public void enableWriterSharing() {
-    sharesWriter = true;
-  }
-
-  boolean sharesWriter() {
-    return sharesWriter;
-  }
-
-  SinkInput analyzeInput(DataStream<RowData> rows) {
-    var upstream = new UpstreamGraph(rows);
-    return new SinkInput(
-        rows,
-        binding,
-        writtenFields,
-        requireNonNullElse(deleteMode, getDefaultDeleteMode()),
-        BufferTopology.resolveBuffering(rows, buffering, isInsertOnly),
-        isInsertOnly,
-        hasCompleteRetractions
-            && (isKnownToRetract || upstream.readsChangelog())
-            && UpstreamGraph.endsWithUnion(rows.getTransformation()),
-        rollsBack,
-        // An explicit level can stand for a nondeterministic function that the graph does not show.
-        buffering != Buffering.AUTO
-            || !upstream.endsWithDeterministicKeys(new PrimaryKeySelector(binding).getKeyFields()));
-  }
-
+  /** Throws {@link UnsupportedPlanException} if the table could differ from the input's result. */
   @Override
   public DataStream<RowData> addPreWriteTopology(DataStream<RowData> rows) {
-    SinkInput input = analyzeInput(rows);
-    SinkGroup group =
-        sharesWriter && !BufferTopology.runsAsBatch(rows.getExecutionEnvironment())
-            ? SinkGroup.findGroup(input).orElse(null)
-            : null;
-    if (group != null && !group.isLeader(this)) {
-      return SinkGroup.dropRows(input);
+    StreamExecutionEnvironment environment = rows.getExecutionEnvironment();
+    var upstream = new UpstreamGraph(rows);
+    int[] keyFields = new PrimaryKeySelector(binding).getKeyFields();
+    boolean isInsertOnly = declaresInsertOnlyInput;
+    List<LodestarSink> otherSinks = new ArrayList<>();
+    for (Transformation<?> node : environment.getTransformations()) {
+      if (node instanceof SinkTransformation<?, ?> consumer
+          && consumer.getSink() instanceof LodestarSink sink) {
+        if (equals(sink) && rows.equals(consumer.getInputStream())) {
+          // The planner does not tell the changelog mode to the sink of a compiled plan.
+          isInsertOnly |= FlinkInternals.hasInsertOnlyLineage(consumer);
+        } else {
+          otherSinks.add(sink);
+        }
+      }
     }
-    List<SinkInput> inputs = group == null ? List.of(input) : group.inputs();
-    prepareWriter(inputs, group == null ? input.buffering() : group.getBuffering());
-    DataStream<RowData> buffered =
-        group == null
-            ? BufferTopology.addBuffers(
-                BufferTopology.partitionIfRescaled(rows, this, binding), input, replacesNoBuffering)
-            : group.mergeInputs();
-    // This follows the choice of the buffers, which recognizes Flink's operator by its class.
-    for (SinkInput member : inputs) {
-      SinkUpsertMaterializerWithMaxima.replaceMaterializer(
-          member.rows().getTransformation(), member.binding());
+    boolean isBatch = BufferTopology.runsAsBatch(environment);
+    if (!isBatch) {
+      checkPlan(rows, isInsertOnly, keyFields, otherSinks);
     }
-    return buffered;
+    Buffering resolved = BufferTopology.resolveBuffering(rows, buffering, isInsertOnly);
+    // Without periodic checkpoints, Flink does not align a savepoint, which then cannot resume.
+    boolean isResumable =
+        isBatch || isInsertOnly || !upstream.mergesChannels() || upstream.hasAlignedCheckpoints();
+    var newPlan =
+        new Plan(
+            isResumable
+                ? PlanFingerprint.computeFingerprint(
+                    rows.getTransformation(), binding, writtenFields)
+                : sinkId.getLeastSignificantBits(),
+            upstream.hasMaterializer(),
+            resolved == Buffering.CHECKPOINTS,
+            // An explicit level can stand for a nondeterministic function that the graph does not
+            // show.
+            buffering != Buffering.AUTO || !upstream.endsWithDeterministicKeys(keyFields),
+            !isBatch && !isInsertOnly && !upstream.hasOnlyBoundedSources());
+    checkArgument(
+        plan == null || plan.equals(newPlan),
+        "the inputs of the sink of table '%s' have different plans; create a LodestarSink for each",
+        binding.tableName());
+    plan = newPlan;
+    DataStream<RowData> partitioned = BufferTopology.partitionIfRescaled(rows, this, binding);
+    return resolved == Buffering.NONE
+        ? partitioned
+        : BufferTopology.addBuffers(partitioned, binding, writtenFields, resolved, isInsertOnly);
   }
 
-  private void prepareWriter(List<SinkInput> inputs, Buffering resolved) {
-    boolean needsCheckpointBuffer = resolved == Buffering.CHECKPOINTS;
-    checkArgument(
-        hasCheckpointBuffer == null || hasCheckpointBuffer == needsCheckpointBuffer,
-        "the inputs of the sink of table '%s' need different buffering; create a LodestarSink for each",
-        binding.tableName());
-    hasCheckpointBuffer = needsCheckpointBuffer;
-    for (SinkInput input : inputs) {
-      rollsBack &= input.rollsBack();
-      needsRollbackOnFailover |= input.needsRollbackOnFailover();
-      StableColumnEqualiser.installInMaterializer(
-          input.rows().getTransformation(), input.binding());
+  private void checkPlan(
+      DataStream<RowData> rows,
+      boolean isInsertOnly,
+      int[] keyFields,
+      List<LodestarSink> otherSinks) {
+    try {
+      RetractionCheck.checkInput(rows.getTransformation(), isInsertOnly, keyFields);
+      if (!isInsertOnly) {
+        PlanAdmission.checkSoleWriter(this, otherSinks);
+        PlanAdmission.checkUpdatingInput(rows, buffering);
+      }
+    } catch (UnsupportedPlanException e) {
+      throw new UnsupportedPlanException(
+          "the sink of table '%s' refuses this plan: %s"
+              .formatted(binding.tableName(), e.getMessage()));
     }
+  }
+
+  boolean deletesValuesOf(LodestarSink other) {
+    return binding.table().uuid().equals(other.binding.table().uuid())
+        && (getDeleteMode() == DeleteMode.ROW
+            || !Collections.disjoint(listValueColumns(), other.listValueColumns()));
+  }
+
+  private List<String> listWrittenColumns() {
+    return Arrays.stream(writtenFields).mapToObj(binding.rowType().getFieldNames()::get).toList();
+  }
+
+  private List<String> listValueColumns() {
+    return listWrittenColumns().stream()
+        .filter(name -> !binding.table().primaryKey().contains(name))
+        .toList();
+  }
+
+  private DeleteMode getDeleteMode() {
+    return requireNonNullElse(deleteMode, getDefaultDeleteMode());
   }
 
   private DeleteMode getDefaultDeleteMode() {
@@ -225,53 +239,77 @@ public final class LodestarSink
   @Override
   public StatefulSinkWriter<RowData, WriterState> restoreWriter(
       WriterInitContext context, Collection<WriterState> states) throws IOException {
-    PlannedTable table = binding.table();
-    DeleteMode defaultMode = getDefaultDeleteMode();
-    List<WriterProgress> restored = new ArrayList<>();
-    for (WriterState state : states) {
-      // Another name means that the user redirected the job.
-      if (state.tableName().equals(table.name())) {
-        PlannedTable.checkSameTable(table.name(), state.tableUuid(), table.uuid());
-        if (deleteMode == null && state.deleteMode() != defaultMode) {
-          throw new InvalidJobStateException(
-              "the sink of table '%s' had the delete mode %s, but its columns now imply %s; set 'sink.delete-mode'"
-                  .formatted(table.name(), state.deleteMode(), defaultMode),
-              null);
-        }
-        if (state.progress() != null) {
-          restored.add(state.progress());
-        }
-      }
-    }
+    Plan planned =
+        requireNonNull(plan, "a sink that wraps a LodestarSink must call its addPreWriteTopology");
+    states.forEach(state -> checkRestoredState(state, planned));
+    List<WriterProgress> restored = states.stream().map(WriterState::progress).toList();
     var task = new SinkTask(context, sinkId);
     TableConnection connection = binding.connect();
     try {
-      return new TableWriter(
-          connection,
-          startWrites(connection.table(), task, restored),
-          writtenFields,
-          requireNonNullElse(deleteMode, defaultMode),
-          Boolean.TRUE.equals(hasCheckpointBuffer),
-          task,
-          context.getProcessingTimeService());
+      return startWriter(connection, task, restored, planned, context.getProcessingTimeService());
     } catch (IOException | RuntimeException e) {
       connection.close();
       throw e;
     }
   }
 
-  private FencedWrites startWrites(Table table, SinkTask task, List<WriterProgress> restored)
+  private void checkRestoredState(WriterState state, Plan planned) {
+    PlannedTable table = binding.table();
+    if (!state.tableName().equals(table.name())
+        || (state.planFingerprint() != null && state.planFingerprint() != planned.fingerprint())) {
+      throw new InvalidJobStateException(
+          ("the state of the sink of table '%s' belongs to another plan, or to a bounded job without checkpoints. Restore the"
+                  + " statement, and after add-column declare its tables with their earlier columns. Or run the job without its state, into an empty table")
+              .formatted(table.name()),
+          null);
+    }
+    if (state.planFingerprint() == null && planned.hasMaterializer()) {
+      throw WriterState.createUnverifiedRowsException();
+    }
+    PlannedTable.checkSameTable(table.name(), state.tableUuid(), table.uuid());
+    if (deleteMode == null && state.deleteMode() != getDeleteMode()) {
+      throw new InvalidJobStateException(
+          "the sink of table '%s' had the delete mode %s, but its columns now imply %s; set 'sink.delete-mode'"
+              .formatted(table.name(), state.deleteMode(), getDeleteMode()),
+          null);
+    }
+  }
+
+  private TableWriter startWriter(
+      TableConnection connection,
+      SinkTask task,
+      List<WriterProgress> restored,
+      Plan planned,
+      ProcessingTimeService timers)
       throws IOException {
+    Table table = connection.table();
     try {
-      CompletedStop.restoreEvidence(task, restored);
-      WriterToken token = TokenAcquisition.acquireToken(table, task, restored);
+      var identity = WriterIdentity.findIdentity(task, restored);
+      if (planned.maintainsResult() && !keepsExistingRows && !identity.isRestored()) {
+        ExistingRows.checkAbsent(
+            table, task, getDeleteMode() == DeleteMode.ROW ? null : listValueColumns());
+      }
+      WriterToken token = TokenAcquisition.acquireToken(table, task, identity);
       var writes = new FencedWrites(table, token, new WrittenOffsets(table, restored));
-      if (rollsBack && Boolean.TRUE.equals(hasCheckpointBuffer)) {
+      if (rollsBack && planned.hasCheckpointBuffer()) {
         new TableRollback(table, task, writes)
             .revertLaterChanges(
-                task.getRestoredCheckpointId().orElse(0), restored, needsRollbackOnFailover);
+                task.getRestoredCheckpointId().orElse(0),
+                restored,
+                planned.needsRollbackOnFailover());
       }
-      return writes;
+      return new TableWriter(
+          connection,
+          writes,
+          writtenFields,
+          getDeleteMode(),
+          planned.hasCheckpointBuffer(),
+          planned.fingerprint(),
+          planned.hasCheckpointBuffer()
+              ? CompletedStop.findStop(table, task, token, identity)
+              : CompletedStop.NONE,
+          task,
+          timers);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException(e);

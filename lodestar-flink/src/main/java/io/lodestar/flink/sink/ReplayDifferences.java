@@ -34,7 +34,7 @@ record ReplayDifferences(TrackedColumns columns, boolean dependsOnMatches) {
           dependsOnMatches);
     }
     ReplayDifferences first = inputs.get(0);
-    var description = OperatorDescription.parse(String.valueOf(node.getDescription()));
+    var description = OperatorDescription.of(node);
     List<String> expressions = description.getExpressions();
     if (expressions.size() != getColumnNames(node).size()) {
       return Optional.empty();

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.lodestar.core.protocol.WriterToken;
-import io.lodestar.flink.TaskEnvironments;
+import io.lodestar.flink.FlinkInternals;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -33,7 +33,7 @@ final class SinkTask {
             sinkId + "/" + context.getJobInfo().getJobId() + "/" + runtime.getOperatorUniqueID());
     // Attempt numbers are comparable only within an execution graph, whose id starts this one.
     // Rescaling and a JobManager failover create a new graph.
-    String attemptId = TaskEnvironments.getEnvironment(runtime).getExecutionId().toString();
+    String attemptId = FlinkInternals.getEnvironment(runtime).getExecutionId().toString();
     long graphHash = hashText(attemptId.substring(0, attemptId.indexOf('_')));
     // A generation is a hash of the job's submission, followed by one of its execution graph.
     long bits = (submissionHash << DEPLOYMENT_BITS) | (graphHash >>> (Long.SIZE - DEPLOYMENT_BITS));
@@ -49,11 +49,11 @@ final class SinkTask {
    * end the whole TaskManager.
    */
   void failIfRunning(Exception cause) {
-    TaskEnvironments.getEnvironment(runtime).failExternally(cause);
+    FlinkInternals.getEnvironment(runtime).failExternally(cause);
   }
 
   boolean isStoppingAt(long checkpointId) {
-    return TaskEnvironments.isStoppingAt(runtime, checkpointId);
+    return FlinkInternals.isStoppingAt(runtime, checkpointId);
   }
 
   TaskInfo getInfo() {

@@ -121,10 +121,13 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
           "another writer has changed the table too, or other sinks have evicted the record of those rows",
           null);
     }
+    if (results.stream().anyMatch(result -> result.status() == WriteStatus.APPLIED)) {
+      CompletedStop.removeRecord(table, writes.getToken());
+    }
     try {
       for (int bucket = 0; bucket < results.size(); bucket++) {
         if (results.get(bucket).status() == WriteStatus.APPLIED) {
-          CompletedStop.invalidateEvidence(task);
+
           revertBucket(bucket, results.get(bucket).offset(), end.selectBuckets(List.of(bucket)));
         }
       }

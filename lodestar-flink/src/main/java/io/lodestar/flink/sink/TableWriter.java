@@ -42,6 +42,7 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
   private final int[] valueFields;
   private final DeleteMode deleteMode;
   private final boolean followsCheckpointBuffer;
+  private final long planFingerprint;
   private final SinkTask task;
 
   /**
@@ -52,8 +53,8 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
    */
   private final Map<ByteBuffer, Long> retractions = new LinkedHashMap<>();
 
-  /** The rows of this checkpoint and of earlier ones are in the table already. */
-  private final long writtenCheckpointId;
+  /** The rows of its checkpoint and of earlier ones are in the table already. */
+  private final CompletedStop resumedStop;
 
   /** The last checkpoint whose rows {@link CheckpointBuffer} has released. */
   private long releasedCheckpointId = NO_CHECKPOINT;
@@ -67,14 +68,15 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
       int[] writtenFields,
       DeleteMode deleteMode,
       boolean followsCheckpointBuffer,
+      long planFingerprint,
+      CompletedStop resumedStop,
       SinkTask task,
-      ProcessingTimeService timers)
-      throws IOException {
-    writtenCheckpointId =
-        followsCheckpointBuffer ? CompletedStop.findWrittenCheckpointId(task) : NO_CHECKPOINT;
+      ProcessingTimeService timers) {
+    this.resumedStop = resumedStop;
     this.connection = connection;
     this.writes = writes;
     this.followsCheckpointBuffer = followsCheckpointBuffer;
+    this.planFingerprint = planFingerprint;
     this.task = task;
     this.timers = timers;
     codec = connection.codec();
@@ -99,7 +101,7 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
         followsCheckpointBuffer
             ? CheckpointBuffer.getFirstCheckpointId(context.timestamp())
             : NO_CHECKPOINT;
-    if (followsCheckpointBuffer && checkpointId <= writtenCheckpointId) {
+    if (followsCheckpointBuffer && checkpointId <= resumedStop.checkpointId()) {
       return;
     }
     builder.clear();
@@ -210,8 +212,9 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
             token.generation(),
             task.getInfo().getNumberOfParallelSubtasks(),
             writes.getOffsets().getPosition(),
-            writtenCheckpointId);
-    return List.of(new WriterState(table.name(), table.uuid(), deleteMode, progress));
+            resumedStop.generation());
+    return List.of(
+        new WriterState(table.name(), table.uuid(), deleteMode, progress, planFingerprint));
   }
 
   /** A job that stops with a savepoint releases its last rows after the last flush. */

@@ -1,7 +1,8 @@
 package io.lodestar.flink.sink;
 
-import io.lodestar.flink.AssignerPlaceholder;
+import io.lodestar.flink.FlinkInternals;
 import io.lodestar.flink.plan.OperatorDescription;
+import io.lodestar.flink.plan.RetractionFlow;
 import io.lodestar.flink.source.LodestarSource;
 import java.util.Arrays;
 import java.util.List;
@@ -13,13 +14,16 @@ import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.CheckpointConfig;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
+import org.apache.flink.streaming.api.transformations.AbstractMultipleInputTransformation;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.api.transformations.TwoInputTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.table.types.logical.RowType;
+import org.jspecify.annotations.Nullable;
 
 /** What the operators before a sink guarantee about the order and timing of their records. */
 final class UpstreamGraph {
@@ -29,39 +33,24 @@ final class UpstreamGraph {
    */
   private static final Set<String> SYNCHRONOUS_OPERATORS =
       Set.of(
-          AssignerPlaceholder.class.getSimpleName(),
-          "BranchTagger",
-          "TimestampForwarder",
           "CodeGenOperatorFactory",
-          "StatementTagger",
           "ConstraintEnforcer",
           "StreamRecordTimestampInserter",
           "WatermarkAssignerOperatorFactory");
-
-  /**
-   * Matches the planner's description of an operator that reads a table, a clock or a random
-   * number.
-   */
-  private static final Pattern NONDETERMINISTIC_CALL =
-      Pattern.compile(
-          "\\b(LookupJoin|NOW|CURRENT_(DATE|TIME|TIMESTAMP|ROW_TIMESTAMP)|LOCALTIME|LOCALTIMESTAMP"
-              + "|PROCTIME_MATERIALIZE|UNIX_TIMESTAMP(?=\\(\\))|UUID|RAND|RAND_INTEGER)\\(");
 
   /** The nodes that change neither the columns nor the set of rows. */
   private static final Set<String> FORWARDING_OPERATORS =
       Set.of(
           "ConstraintEnforcer",
-          "BranchTagger",
-          "TimestampForwarder",
           "PartitionTransformation",
-          "StatementTagger",
+          "WatermarkTimestampAssigner",
           "StreamRecordTimestampInserter",
           "UnionTransformation");
 
   /** Further operators that hold no result across a checkpoint barrier, by class name. */
   private static final Pattern BARRIER_ORDERED_CLASS =
       Pattern.compile(
-          "Stream(Map|FlatMap|Filter)|TimestampsAndWatermarksTransformation|SinkUpsertMaterializer(V2|WithMaxima)?|StableKeyMaterializer");
+          "Stream(Map|FlatMap|Filter)|TimestampsAndWatermarksTransformation|SinkUpsertMaterializer(V2)?");
 
   /** Likewise by the planner's description, for SQL operators whose class is a generic one. */
   private static final Pattern BARRIER_ORDERED_DESCRIPTION =
@@ -91,9 +80,8 @@ final class UpstreamGraph {
         && nodes.stream()
             .allMatch(
                 node ->
-                    node instanceof SourceTransformation<?, ?, ?> source
-                        ? source.getSource() instanceof LodestarSource
-                        : SYNCHRONOUS_OPERATORS.contains(getOperatorName(node)));
+                    findLodestarSource(node) != null
+                        || SYNCHRONOUS_OPERATORS.contains(getOperatorName(node)));
   }
 
   /**
@@ -125,17 +113,24 @@ final class UpstreamGraph {
    * in an asynchronous operator, and in one that holds it for a watermark or timer.
    */
   boolean keepsUpdatesBetweenBarriers() {
-    CheckpointConfig config = input.getExecutionEnvironment().getCheckpointConfig();
-    return config.isCheckpointingEnabled()
-        && config.getCheckpointingConsistencyMode() == CheckpointingMode.EXACTLY_ONCE
-        && !config.isUnalignedCheckpointsEnabled()
+    return hasAlignedCheckpoints()
         && nodes.stream()
             .allMatch(
                 node ->
                     node.getInputs().isEmpty()
-                        ? node instanceof SourceTransformation<?, ?, ?> source
-                            && source.getSource() instanceof LodestarSource
+                        ? findLodestarSource(node) != null
                         : emitsResultsBeforeBarrier(node));
+  }
+
+  boolean hasAlignedCheckpoints() {
+    CheckpointConfig config = input.getExecutionEnvironment().getCheckpointConfig();
+    return config.isCheckpointingEnabled()
+        && config.getCheckpointingConsistencyMode() == CheckpointingMode.EXACTLY_ONCE
+        && !config.isUnalignedCheckpointsEnabled();
+  }
+
+  boolean hasMaterializer() {
+    return nodes.stream().anyMatch(UpstreamGraph::isMaterializer);
   }
 
   private static boolean emitsResultsBeforeBarrier(Transformation<?> node) {
@@ -165,47 +160,26 @@ final class UpstreamGraph {
                 .isPresent());
   }
 
-  /**
-   * Returns whether a retraction that equals no row of its key belongs to a row that the job never
-   * saw.
-   */
-  boolean retractsUnseenRows() {
-    return nodes.stream()
-            .anyMatch(
-                node ->
-                    node instanceof SourceTransformation<?, ?, ?> source
-                        && source.getSource() instanceof LodestarSource lodestar
-                        && !lodestar.startsWithSnapshot())
-        && !isNondeterministic()
-        && StableColumnEqualiser.findUnstableColumns(input.getTransformation()).indexes().isEmpty();
-  }
-
   /** Returns whether the input ends, and an operator can retract rows that it has emitted. */
   boolean endsAfterTransientRows() {
-    return hasOnlyBoundedSources()
-        && nodes.stream().anyMatch(node -> hasDescription(node, RETRACTING_DESCRIPTION));
+    return hasOnlyBoundedSources() && nodes.stream().anyMatch(UpstreamGraph::createsRetractions);
   }
 
-  private boolean hasOnlyBoundedSources() {
+  boolean hasOnlyBoundedSources() {
     return nodes.stream()
         .filter(node -> node.getInputs().isEmpty())
         .allMatch(UpstreamGraph::isBounded);
   }
 
-  boolean readsChangelog() {
-    return nodes.stream()
-        .anyMatch(
-            node ->
-                !isBounded(node)
-                    && node instanceof SourceTransformation<?, ?, ?> source
-                    && source.getSource() instanceof LodestarSource);
-  }
-
-  /** Returns whether the rows come from a union, with no materializer after it. */
-  static boolean endsWithUnion(Transformation<?> node) {
+  /**
+   * Returns whether the rows come from a union, and no materializer keeps those of each branch. If
+   * Flink merges statements, their materializer has the first one's upsert key, and so keeps one.
+   */
+  static boolean endsWithUnorderedUnion(Transformation<?> node) {
     return node instanceof UnionTransformation
-        || (FORWARDING_OPERATORS.contains(getOperatorName(node))
-            && endsWithUnion(node.getInputs().get(0)));
+        || (forwardsRows(node)
+            && (!isMaterializer(node) || FlinkInternals.hasUpsertKey(getImplementation(node)))
+            && endsWithUnorderedUnion(node.getInputs().get(0)));
   }
 
   /** Returns no names if the node's records are not the planner's rows. */
@@ -218,44 +192,66 @@ final class UpstreamGraph {
 
   /** The upsert materializer keeps one row for each key of its input. */
   static boolean forwardsRows(Transformation<?> node) {
-    String name = getOperatorName(node);
-    return FORWARDING_OPERATORS.contains(name)
-        || name.startsWith("SinkUpsertMaterializer")
-        || name.equals(StableKeyMaterializer.class.getSimpleName());
+    return FORWARDING_OPERATORS.contains(getOperatorName(node)) || isMaterializer(node);
   }
 
-  /** Also accepts the operators that only add watermarks. */
-  static boolean keepsColumns(Transformation<?> node) {
-    return forwardsRows(node)
-        || OperatorDescription.parse(String.valueOf(node.getDescription()))
-            .kind()
-            .endsWith("Assigner")
-        || node.getName().equals("Watermarks");
+  static boolean isMaterializer(Transformation<?> node) {
+    return OperatorDescription.of(node).kind().equals("SinkMaterializer");
   }
 
+  /** Returns whether the operator can retract its results of an input with only inserts. */
+  static boolean createsRetractions(Transformation<?> node) {
+    return hasDescription(node, RETRACTING_DESCRIPTION);
+  }
+
+  static @Nullable LodestarSource findLodestarSource(Transformation<?> node) {
+    return node instanceof SourceTransformation<?, ?, ?> source
+            && source.getSource() instanceof LodestarSource lodestar
+        ? lodestar
+        : null;
+  }
+
+  /** Returns the node's operator, or else its operator factory, or else the node. */
+  static Object getImplementation(Transformation<?> node) {
+    Object implementation = node;
+    if (node instanceof OneInputTransformation<?, ?> oneInput) {
+      implementation = oneInput.getOperatorFactory();
+    } else if (node instanceof TwoInputTransformation<?, ?, ?> twoInputs) {
+      implementation = twoInputs.getOperatorFactory();
+    } else if (node instanceof AbstractMultipleInputTransformation<?> multipleInputs) {
+      implementation = multipleInputs.getOperatorFactory();
+    }
+    return implementation instanceof SimpleOperatorFactory<?> factory
+        ? factory.getOperator()
+        : implementation;
+  }
+
+  /** A processing-time attribute has no value until the planner materializes it. */
   static boolean hasNondeterministicCall(String expression) {
-    return NONDETERMINISTIC_CALL.matcher(expression).find();
+    return expression.contains("LookupJoin(")
+        || RetractionFlow.hasVolatileCall(expression.replace("PROCTIME()", ""));
   }
 
   static boolean hasNondeterministicCall(Transformation<?> lastNode) {
     return lastNode.getTransitivePredecessors().stream()
-        .anyMatch(node -> hasDescription(node, NONDETERMINISTIC_CALL));
+        .anyMatch(node -> hasNondeterministicCall(String.valueOf(node.getDescription())));
   }
 
   private static boolean hasDescription(Transformation<?> node, Pattern pattern) {
     return node.getDescription() != null && pattern.matcher(node.getDescription()).find();
   }
 
+  /** Flink marks the source of a {@code VALUES} clause as unbounded. */
   private static boolean isBounded(Transformation<?> node) {
-    return node instanceof WithBoundedness source && source.getBoundedness() == Boundedness.BOUNDED;
+    return OperatorDescription.of(node).kind().equals("Values")
+        || (node instanceof WithBoundedness source
+            && source.getBoundedness() == Boundedness.BOUNDED);
   }
 
   /** A bounded source emits only the final watermark. */
   private static boolean reportsProgress(Transformation<?> node) {
-    return isBounded(node)
-        || (node instanceof SourceTransformation<?, ?, ?> source
-            && source.getSource() instanceof LodestarSource lodestar
-            && lodestar.emitsProgressMarkers());
+    LodestarSource source = findLodestarSource(node);
+    return isBounded(node) || (source != null && source.emitsProgressMarkers());
   }
 
   private static boolean replacesWatermarks(Transformation<?> node) {
@@ -264,13 +260,6 @@ final class UpstreamGraph {
   }
 
   private static String getOperatorName(Transformation<?> node) {
-    Object implementation =
-        node instanceof OneInputTransformation<?, ?> oneInput
-            ? oneInput.getOperatorFactory()
-            : node;
-    if (implementation instanceof SimpleOperatorFactory<?> factory) {
-      implementation = factory.getOperator();
-    }
-    return implementation.getClass().getSimpleName();
+    return getImplementation(node).getClass().getSimpleName();
   }
 }

@@ -8,22 +8,21 @@ import io.lodestar.core.bytes.ByteWriter;
  * What a subtask had written at a checkpoint, and under which identity.
  *
  * @param endOffsets the position of its {@link WrittenOffsets}
- * @param writtenCheckpointId the savepoint whose held rows a {@link CompletedStop} has written, or
- *     0
+ * @param stoppedGeneration that of the {@link CompletedStop} from which the job has resumed, or 0
  */
 public record WriterProgress(
     long writerId,
     long generation,
     int parallelism,
     TablePosition endOffsets,
-    long writtenCheckpointId) {
-  static WriterProgress read(int version, ByteReader input) {
+    long stoppedGeneration) {
+  static WriterProgress read(ByteReader input) {
     return new WriterProgress(
         input.readLong(),
         input.readLong(),
         input.readVarInt(),
         TablePosition.parse(input.readString()),
-        version < 3 ? 0 : input.readLong());
+        input.readLong());
   }
 
   void write(ByteWriter output) {
@@ -31,6 +30,6 @@ public record WriterProgress(
     output.writeLong(generation);
     output.writeVarInt(parallelism);
     output.writeString(endOffsets.toString());
-    output.writeLong(writtenCheckpointId);
+    output.writeLong(stoppedGeneration);
   }
 }

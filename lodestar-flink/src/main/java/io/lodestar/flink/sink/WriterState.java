@@ -2,6 +2,7 @@ package io.lodestar.flink.sink;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.StateSerializer;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -9,23 +10,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * What must not change unnoticed when a job resumes from a savepoint.
  *
- * @param progress null in state of version 1
+ * @param planFingerprint see {@link PlanFingerprint}; null in the state of release 0.3.0
  */
 public record WriterState(
-    String tableName, UUID tableUuid, DeleteMode deleteMode, @Nullable WriterProgress progress) {
+    String tableName,
+    UUID tableUuid,
+    DeleteMode deleteMode,
+    WriterProgress progress,
+    @Nullable Long planFingerprint) {
   static final StateSerializer<WriterState> SERIALIZER =
       new StateSerializer<>(
-          3,
+          /* minVersion= */ 3,
+          /* formatVersion= */ 4,
           (state, output) -> {
             output.writeString(state.tableName());
             StateSerializer.writeUuid(state.tableUuid(), output);
             output.writeString(state.deleteMode().name());
-            requireNonNull(state.progress()).write(output);
+            state.progress().write(output);
+            output.writeLong(requireNonNull(state.planFingerprint()));
           },
           (version, input) ->
               new WriterState(
                   input.readString(),
                   StateSerializer.readUuid(input),
                   DeleteMode.valueOf(input.readString()),
-                  version == 1 ? null : WriterProgress.read(version, input)));
+                  WriterProgress.read(input),
+                  version == 3 ? null : input.readLong()));
+
+  static InvalidJobStateException createUnverifiedRowsException() {
+    return new InvalidJobStateException(
+        "the state of Lodestar 0.3.0 holds rows in the sink's buffers or in Flink's materializer, and has no fingerprint of"
+            + " their plan. Run the job without its state, into an empty table. A job without ON CONFLICT also resumes from a"
+            + " savepoint that 0.3.0 takes after the input has been idle for two checkpoints",
+        null);
+  }
 }

@@ -63,20 +63,16 @@ final class BucketSourceReader
       RowData row = element.row();
       boolean isUnseen = element.previousOffset() < state.split.startOffset();
       if (element.before() != null) {
-        if (rules.join().admitRetraction(RowKind.UPDATE_BEFORE, isUnseen)) {
-          rules.join().checkUpdate(element.before(), row);
-          emitRetraction(
-              rules.join().lowerMetadata(element.before()),
-              isUnseen,
-              element.timestampMillis(),
-              output);
+        if (rules.join().admitRetraction(isUnseen)) {
+
+          emitRetraction(element.before(), isUnseen, element.timestampMillis(), output);
         } else {
           row.setRowKind(RowKind.INSERT);
         }
       }
       if (row.getRowKind() != RowKind.DELETE) {
         emitRow(row, element.timestampMillis(), output);
-      } else if (rules.join().admitRetraction(RowKind.DELETE, isUnseen)) {
+      } else if (rules.join().admitRetraction(isUnseen)) {
         emitRetraction(row, isUnseen, element.timestampMillis(), output);
       }
       state.epoch = element.epoch();

@@ -15,15 +15,16 @@ final class CheckpointSerializers {
   /** Both states have it, so that the splits in an enumerator's state are read by its version. */
   private static final int VERSION = 6;
 
-  /** The first enumerator version of a connector with key pruning. */
-  static final int KEY_DIGEST_VERSION = 3;
-
   static final SimpleVersionedSerializer<BucketSplit> SPLIT =
       new StateSerializer<>(
-          VERSION, CheckpointSerializers::writeSplit, CheckpointSerializers::readSplit);
+          /* minVersion= */ 4,
+          VERSION,
+          CheckpointSerializers::writeSplit,
+          CheckpointSerializers::readSplit);
 
   static final SimpleVersionedSerializer<EnumeratorState> ENUMERATOR =
       new StateSerializer<>(
+          /* minVersion= */ 5,
           VERSION,
           (state, output) -> {
             output.writeBoolean(state.planned());
@@ -38,8 +39,8 @@ final class CheckpointSerializers {
                   Stream.generate(() -> readSplit(version, input))
                       .limit(input.readCount())
                       .toList(),
-                  version < KEY_DIGEST_VERSION ? "" : input.readString(),
-                  version < 5 ? StateColumns.NONE : readStateColumns(input)));
+                  input.readString(),
+                  readStateColumns(input)));
 
   private CheckpointSerializers() {}
 
@@ -74,15 +75,14 @@ final class CheckpointSerializers {
     output.writeVarLong(split.startOffset());
   }
 
-  /** Version 1 has no epoch. Epoch 0 makes its offsets fail if any epoch began below them. */
   private static BucketSplit readSplit(int version, ByteReader input) {
     return new BucketSplit(
         StateSerializer.readUuid(input),
         input.readVarInt(),
-        version == 1 ? 0 : input.readVarInt(),
+        input.readVarInt(),
         version < 6 ? TermLog.UNKNOWN : input.readInt(),
         input.readVarLong(),
         input.readVarLong(),
-        version < 4 ? 0 : input.readVarLong());
+        input.readVarLong());
   }
 }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lodestar.client.Table;
@@ -18,7 +17,6 @@ import io.lodestar.core.row.BucketPruner;
 import io.lodestar.core.row.InList;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.InvalidJobStateException;
-import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
 import io.lodestar.flink.TypeMapping;
@@ -31,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.apache.flink.annotation.Internal;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -69,7 +66,7 @@ public final class LodestarSource
   private final KeyValues keys;
   private final @Nullable WatermarkStrategy<RowData> watermarks;
   private final ImmutableList<MetadataColumn> metadata;
-  private boolean refusesWatermarkConsumers;
+  private boolean isInsertOnly;
 
   /**
    * Part of the job graph, for each restart before the first checkpoint. A newer start would skip
@@ -153,17 +150,17 @@ public final class LodestarSource
         binding, mode, time, followsChanges, emitsProgressMarkers, keys, columns, watermarks);
   }
 
-  /** Makes the job fail if it uses watermarks. The other {@code with} methods reset this. */
+  /** Makes the job fail at an update or delete. The other {@code with} methods reset this. */
   @Internal
-  public LodestarSource withoutWatermarkConsumers() {
+  public LodestarSource withInsertsOnly() {
     LodestarSource copy = withMetadata(metadata);
-    copy.refusesWatermarkConsumers = true;
+    copy.isInsertOnly = true;
     return copy;
   }
 
   @Internal
-  public PlannedTable getTable() {
-    return binding.table();
+  public boolean emitsRetractions() {
+    return followsChanges && !isInsertOnly;
   }
 
   /** Returns whether a retraction has another value in this field than the row that it retracts. */
@@ -174,20 +171,6 @@ public final class LodestarSource
         && index >= 0
         && index < metadata.size()
         && metadata.get(index) != MetadataColumn.BUCKET;
-  }
-
-  private ImmutableMap<Integer, MetadataColumn> findDifferingMetadata() {
-    int startIndex = binding.rowType().getFieldCount();
-    return IntStream.range(startIndex, startIndex + metadata.size())
-        .filter(this::differsInRetraction)
-        .boxed()
-        .collect(
-            ImmutableMap.toImmutableMap(field -> field, field -> metadata.get(field - startIndex)));
-  }
-
-  @Internal
-  public boolean startsWithSnapshot() {
-    return mode == StartupMode.SNAPSHOT;
   }
 
   public boolean emitsProgressMarkers() {
@@ -284,24 +267,26 @@ public final class LodestarSource
       return this;
     }
     LodestarSource copy = withMetadata(metadata);
-    copy.refusesWatermarkConsumers = refusesWatermarkConsumers;
+    copy.isInsertOnly = isInsertOnly;
     var unused = copy.planSplits();
     return copy;
   }
 
   /** Returns no rules for a bounded source, which retracts nothing. */
   private Optional<RetractionRules> analyzeJob(SplitEnumeratorContext<BucketSplit> context) {
-    if (refusesWatermarkConsumers) {
-      JobOperator.findSource(context)
-          .ifPresent(source -> WatermarkConsumers.checkNoneFollows(source, binding.tableName()));
-    }
     if (!followsChanges) {
       return Optional.empty();
+    }
+    if (isInsertOnly) {
+      return Optional.of(RetractionRules.forInsertOnlyTable(binding.tableName()));
     }
     // A job can resume with another startup mode than the one that planned its splits.
     return Optional.of(
         JobOperator.findSource(context)
-            .map(source -> RetractionRules.analyzeJob(source, binding, findDifferingMetadata()))
+            .map(
+                source ->
+                    RetractionRules.analyzeJob(
+                        source, binding.tableName(), this::differsInRetraction))
             .orElse(RetractionRules.NONE));
   }
 

@@ -1,10 +1,9 @@
 package io.lodestar.flink.table;
 
+import io.lodestar.flink.FlinkInternals;
 import io.lodestar.flink.InvalidJobStateException;
-import io.lodestar.flink.TaskEnvironments;
 import java.util.Objects;
 import org.apache.flink.api.common.state.BroadcastState;
-import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperator;
@@ -30,8 +29,8 @@ final class AsyncLookupState {
    */
   static void checkNoChangeRedistributed(FunctionContext context, String tableName)
       throws Exception {
-    var runtime = TaskEnvironments.getRuntimeContext(context);
-    if (!(TaskEnvironments.getOperator(runtime) instanceof AsyncWaitOperator<?, ?> operator)) {
+    var runtime = FlinkInternals.getRuntimeContext(context);
+    if (!(FlinkInternals.getOperator(runtime) instanceof AsyncWaitOperator<?, ?> operator)) {
       return;
     }
     BroadcastState<String, Integer> state =
@@ -44,11 +43,7 @@ final class AsyncLookupState {
     if (restoredParallelism == null || restoredParallelism == parallelism || parallelism == 1) {
       return;
     }
-    var elements =
-        (ListState<?>)
-            TaskEnvironments.readField(
-                AsyncWaitOperator.class, "recoveredStreamElements", operator);
-    for (Object element : elements.get()) {
+    for (Object element : FlinkInternals.getRecoveredElements(operator).get()) {
       if (element instanceof StreamRecord<?> input
           && ((RowData) input.getValue()).getRowKind() != RowKind.INSERT) {
         throw new InvalidJobStateException(
@@ -63,8 +58,7 @@ final class AsyncLookupState {
 
   static void checkNoneRestored(FunctionContext context, String tableName) {
     int elementCount =
-        TaskEnvironments.getRestoredOperatorState(TaskEnvironments.getRuntimeContext(context))
-            .stream()
+        FlinkInternals.getRestoredOperatorState(FlinkInternals.getRuntimeContext(context)).stream()
             .map(handle -> handle.getStateNameToPartitionOffsets().get(STATE_NAME))
             .filter(Objects::nonNull)
             .mapToInt(state -> state.getOffsets().length)

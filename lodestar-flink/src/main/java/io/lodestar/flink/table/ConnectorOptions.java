@@ -33,10 +33,8 @@ public final class ConnectorOptions {
   static final ConfigOption<String> AS_OF =
       ConfigOptions.key("scan.as-of").stringType().noDefaultValue();
 
-  static final ConfigOption<Boolean> KEY_PRUNING =
-      ConfigOptions.key("scan.key-pruning").booleanType().noDefaultValue();
-  static final ConfigOption<Boolean> WATERMARK_PUSHDOWN =
-      ConfigOptions.key("scan.watermark-pushdown").booleanType().noDefaultValue();
+  static final ConfigOption<Boolean> INSERT_ONLY =
+      ConfigOptions.key("scan.insert-only").booleanType().defaultValue(false);
 
   /**
    * Overlaps the lookups of a subtask, for about 165,000 per second (2,000 in flight) instead of
@@ -56,9 +54,8 @@ public final class ConnectorOptions {
   static final ConfigOption<Boolean> ROLLBACK =
       ConfigOptions.key("sink.rollback").booleanType().defaultValue(true);
 
-  /** Whether the sinks of one table in a statement set may pass their rows to one writer. */
-  static final ConfigOption<Boolean> SHARED_WRITER =
-      ConfigOptions.key("sink.shared-writer").booleanType().noDefaultValue();
+  static final ConfigOption<Boolean> KEEP_EXISTING_ROWS =
+      ConfigOptions.key("sink.keep-existing-rows").booleanType().defaultValue(false);
 
   private ConnectorOptions() {}
 

@@ -2,24 +2,18 @@ package io.lodestar.flink.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Suppliers;
 import io.lodestar.flink.ClusterAddress;
 import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TypeMapping;
-import io.lodestar.flink.sink.Buffering;
-import io.lodestar.flink.source.Savepoints;
-import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ExecutionOptions;
+import org.apache.flink.configuration.PipelineOptions;
 import org.apache.flink.configuration.ReadableConfig;
-import org.apache.flink.configuration.StateRecoveryOptions;
-import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.table.api.TableConfig;
 import org.apache.flink.table.api.config.OptimizerConfigOptions;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
@@ -28,7 +22,6 @@ import org.apache.flink.table.factories.DynamicTableSinkFactory;
 import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.FactoryUtil;
 import org.apache.flink.table.types.logical.RowType;
-import org.slf4j.LoggerFactory;
 
 /** Creates sources and sinks, after checking the declared columns against the table. */
 public final class LodestarTableFactory
@@ -53,13 +46,12 @@ public final class LodestarTableFactory
         ConnectorOptions.STARTUP_TIMESTAMP,
         ConnectorOptions.BOUNDED,
         ConnectorOptions.AS_OF,
-        ConnectorOptions.KEY_PRUNING,
-        ConnectorOptions.WATERMARK_PUSHDOWN,
+        ConnectorOptions.INSERT_ONLY,
         ConnectorOptions.LOOKUP_ASYNC,
         ConnectorOptions.DELETE_MODE,
         ConnectorOptions.BUFFERING,
         ConnectorOptions.ROLLBACK,
-        ConnectorOptions.SHARED_WRITER);
+        ConnectorOptions.KEEP_EXISTING_ROWS);
   }
 
   @Override
@@ -74,24 +66,19 @@ public final class LodestarTableFactory
         context.getCatalogTable().getResolvedSchema().getImmutableColumns().isEmpty(),
         "table '%s' is declared with immutable columns, but any value column can change",
         binding.tableName());
-    var source =
-        new LodestarTableSource(
-            binding,
-            scan,
-            () ->
-                options.getOptional(ConnectorOptions.LOOKUP_ASYNC).orElse(isBatch)
-                    && (!isBatch || disableMultipleInput(context)),
-            Suppliers.memoize(
-                    () ->
-                        options
-                            .getOptional(ConnectorOptions.KEY_PRUNING)
-                            .orElseGet(() -> !resumesWithoutKeyFilters(context)))
-                ::get);
-    Boolean pushesWatermarks = options.get(ConnectorOptions.WATERMARK_PUSHDOWN);
-    if (pushesWatermarks == null && resumesWithUnusedWatermarkAssigners(context)) {
-      return new WatermarkFreeTableSource(source);
-    }
-    return Boolean.FALSE.equals(pushesWatermarks) ? source : new WatermarkedTableSource(source);
+    // The source finds the consumers of its retractions by their descriptions.
+    checkArgument(
+        scan.isInsertOnly()
+            || context.getConfiguration().get(PipelineOptions.VERTEX_DESCRIPTION_MODE)
+                == PipelineOptions.VertexDescriptionMode.TREE,
+        "the changes of table '%s' need the default pipeline.vertex-description-mode, TREE",
+        binding.tableName());
+    return new LodestarTableSource(
+        binding,
+        scan,
+        () ->
+            options.getOptional(ConnectorOptions.LOOKUP_ASYNC).orElse(isBatch)
+                && (!isBatch || disableMultipleInput(context)));
   }
 
   /**
@@ -107,42 +94,6 @@ public final class LodestarTableFactory
     return !context.getConfiguration().get(option);
   }
 
-  /**
-   * Key pruning separates scans that otherwise share a source. That changes the generated operator
-   * ids, so a savepoint that was taken without it, as by release 0.2.0, would not resume.
-   */
-  private static boolean resumesWithoutKeyFilters(Context context) {
-    Collection<OperatorState> operators = readSavepoint(context);
-    return !operators.isEmpty()
-        && (Savepoints.lacksKeyFilters(operators)
-            || Savepoints.hasSingleFinishedSource(
-                operators, context.getObjectIdentifier().getObjectName()));
-  }
-
-  /**
-   * Watermark pushdown changes the operator ids around a shared scan or computed columns. A job
-   * keeps the plan of an earlier release unless that plan would drop rows as late.
-   */
-  private static boolean resumesWithUnusedWatermarkAssigners(Context context) {
-    return !context.getCatalogTable().getResolvedSchema().getWatermarkSpecs().isEmpty()
-        && Savepoints.hasOnlyUnusedWatermarkAssigners(readSavepoint(context));
-  }
-
-  /** Returns no operators if the job has no savepoint, or this process cannot read it. */
-  private static Collection<OperatorState> readSavepoint(Context context) {
-    String path = context.getConfiguration().get(StateRecoveryOptions.SAVEPOINT_PATH);
-    try {
-      return path == null ? List.of() : Savepoints.readOperators(path, context.getClassLoader());
-    } catch (IOException e) {
-      LoggerFactory.getLogger(LodestarTableFactory.class)
-          .warn(
-              "Cannot read savepoint {}; if Flink refuses it, see 'scan.key-pruning', 'scan.watermark-pushdown' and 'sink.shared-writer'",
-              path,
-              e);
-      return List.of();
-    }
-  }
-
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
     ReadableConfig options = validateOptions(context);
@@ -156,37 +107,8 @@ public final class LodestarTableFactory
         options.getOptional(ConnectorOptions.AS_OF).isEmpty(),
         "a sink writes the current rows of table '%s', so 'scan.as-of' does not apply",
         binding.tableName());
-    Buffering requested = options.get(ConnectorOptions.BUFFERING);
-    Buffering resolved = resolveBuffering(context, requested);
     return new LodestarTableSink(
-        binding,
-        context.getCatalogTable().getResolvedSchema().getColumnNames(),
-        options.get(ConnectorOptions.DELETE_MODE),
-        resolved,
-        resolved != requested,
-        options.get(ConnectorOptions.ROLLBACK),
-        options
-            .getOptional(ConnectorOptions.SHARED_WRITER)
-            .orElseGet(() -> !resumesWithSeparateWriters(context)));
-  }
-
-  /** A shared writer changes the generated operator ids. */
-  private static boolean resumesWithSeparateWriters(Context context) {
-    Collection<OperatorState> operators = readSavepoint(context);
-    return !operators.isEmpty() && !Savepoints.hasSharedWriter(operators);
-  }
-
-  /**
-   * With {@code NONE} the planner drops retractions that a join may need, so that level only keeps
-   * the plan of a savepoint. {@code RETRACTIONS} adds no operator to a query with only inserts.
-   */
-  private static Buffering resolveBuffering(Context context, Buffering requested) {
-    boolean needsRetractions =
-        requested == Buffering.NONE
-            && (context.getConfiguration().get(StateRecoveryOptions.SAVEPOINT_PATH) == null
-                || Savepoints.hasRetractionBuffer(
-                    readSavepoint(context), context.getObjectIdentifier().getObjectName()));
-    return needsRetractions ? Buffering.RETRACTIONS : requested;
+        binding, context.getCatalogTable().getResolvedSchema().getColumnNames(), options);
   }
 
   private ReadableConfig validateOptions(Context context) {

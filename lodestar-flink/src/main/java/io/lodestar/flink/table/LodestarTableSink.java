@@ -8,6 +8,7 @@ import io.lodestar.flink.sink.DeleteMode;
 import io.lodestar.flink.sink.LodestarSink;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.SinkV2Provider;
@@ -22,37 +23,21 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
   /** Includes the computed and metadata columns, which the rows lack. */
   private final List<String> declaredColumns;
 
-  private final @Nullable DeleteMode deleteMode;
-  private final Buffering buffering;
-  private final boolean replacesNoBuffering;
-  private final boolean rollsBack;
-  private final boolean sharesWriter;
+  private final ReadableConfig options;
   private int @Nullable [] targetFields;
 
   /** Null when a compiled plan is loaded, because the planner then does not tell it. */
   private @Nullable ChangelogMode inputMode;
 
-  LodestarTableSink(
-      TableBinding binding,
-      List<String> declaredColumns,
-      @Nullable DeleteMode deleteMode,
-      Buffering buffering,
-      boolean replacesNoBuffering,
-      boolean rollsBack,
-      boolean sharesWriter) {
+  LodestarTableSink(TableBinding binding, List<String> declaredColumns, ReadableConfig options) {
     this.binding = binding;
-    this.deleteMode = deleteMode;
     this.declaredColumns = declaredColumns;
-    this.buffering = buffering;
-    this.replacesNoBuffering = replacesNoBuffering;
-    this.rollsBack = rollsBack;
-    this.sharesWriter = sharesWriter;
+    this.options = options;
   }
 
   /**
-   * Accepts {@code UPDATE_BEFORE} whenever it is offered, unless buffering is turned off. For an
-   * upsert sink the planner drops it at the source, even if a join or a table function can then
-   * drop the {@code UPDATE_AFTER}.
+   * Accepts {@code UPDATE_BEFORE} whenever it is offered. For an upsert sink the planner drops it
+   * at the source, even if a join or a table function can then drop the {@code UPDATE_AFTER}.
    *
    * <p>{@link ChangelogMode#all} would be wrong too. The planner offers a mode without {@code
    * UPDATE_BEFORE} when it decides on {@code ON CONFLICT} and on the materializer that repairs the
@@ -61,9 +46,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
     inputMode = requestedMode;
-    return buffering == Buffering.NONE && !requestedMode.containsOnly(RowKind.INSERT)
-        ? ChangelogMode.upsert()
-        : requestedMode;
+    return requestedMode;
   }
 
   @Override
@@ -96,22 +79,22 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
         context.isBounded() || (inputMode != null && inputMode.containsOnly(RowKind.INSERT));
     LodestarSink sink =
         targetFields == null ? new LodestarSink(binding) : new LodestarSink(binding, targetFields);
+    DeleteMode deleteMode = options.get(ConnectorOptions.DELETE_MODE);
     if (deleteMode != null) {
       sink = sink.withDeleteMode(deleteMode);
     } else if (!isInsertOnly) {
       checkDeleteModeIsImplied();
     }
-    sink =
-        sink.withRollback(rollsBack)
-            .withBuffering(
-                isInsertOnly && buffering == Buffering.RETRACTIONS ? Buffering.NONE : buffering);
-    sink =
-        isInsertOnly
-            ? sink.withInsertOnlyInput()
-            : sink.withCompleteRetractions(inputMode != null, replacesNoBuffering);
-    if (sharesWriter) {
-      sink.enableWriterSharing();
+    Buffering buffering = options.get(ConnectorOptions.BUFFERING);
+    // The planner's updates can need a buffer, and its inserts have no retractions.
+    if (buffering == Buffering.NONE || buffering == Buffering.RETRACTIONS) {
+      buffering = isInsertOnly ? Buffering.NONE : Buffering.RETRACTIONS;
     }
+    sink =
+        sink.withBuffering(buffering)
+            .withRollback(options.get(ConnectorOptions.ROLLBACK))
+            .withExistingRowsKept(options.get(ConnectorOptions.KEEP_EXISTING_ROWS));
+    sink = isInsertOnly ? sink.withInsertOnlyInput() : sink;
     return context.isBounded() ? SinkV2Provider.of(sink) : new OrderedSinkProvider(sink);
   }
 
@@ -129,15 +112,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
 
   @Override
   public DynamicTableSink copy() {
-    var copy =
-        new LodestarTableSink(
-            binding,
-            declaredColumns,
-            deleteMode,
-            buffering,
-            replacesNoBuffering,
-            rollsBack,
-            sharesWriter);
+    var copy = new LodestarTableSink(binding, declaredColumns, options);
     copy.targetFields = targetFields;
     copy.inputMode = inputMode;
     return copy;

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.connector.source.LookupTableSource;
@@ -21,54 +22,53 @@ import org.apache.flink.table.connector.source.SourceProvider;
 import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
 import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
 import org.apache.flink.table.connector.source.abilities.SupportsReadingMetadata;
+import org.apache.flink.table.connector.source.abilities.SupportsWatermarkPushDown;
 import org.apache.flink.table.connector.source.lookup.LookupFunctionProvider;
+import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.expressions.ResolvedExpression;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
+import org.jspecify.annotations.Nullable;
 
 /** A table as the source of a scan or of a lookup join. */
-class LodestarTableSource
+final class LodestarTableSource
     implements ScanTableSource,
         LookupTableSource,
         SupportsProjectionPushDown,
         SupportsFilterPushDown,
-        SupportsReadingMetadata {
+        SupportsReadingMetadata,
+        SupportsWatermarkPushDown {
   private final ScanOptions options;
   private final BooleanSupplier isLookupAsync;
-  private final BooleanSupplier prunesByKey;
+
   private TableBinding binding;
   private KeyValues keys = KeyValues.ANY;
   private List<MetadataColumn> metadata = List.of();
+  private @Nullable WatermarkStrategy<RowData> watermarks;
 
-  LodestarTableSource(
-      TableBinding binding,
-      ScanOptions options,
-      BooleanSupplier isLookupAsync,
-      BooleanSupplier prunesByKey) {
+  LodestarTableSource(TableBinding binding, ScanOptions options, BooleanSupplier isLookupAsync) {
     this.binding = binding;
     this.options = options;
     this.isLookupAsync = isLookupAsync;
-    this.prunesByKey = prunesByKey;
-  }
-
-  LodestarTableSource(LodestarTableSource original) {
-    this(original.binding, original.options, original.isLookupAsync, original.prunesByKey);
-    keys = original.keys;
-    metadata = original.metadata;
   }
 
   @Override
   public ChangelogMode getChangelogMode() {
-    return options.isBounded() ? ChangelogMode.insertOnly() : ChangelogMode.all();
+    return options.isInsertOnly() ? ChangelogMode.insertOnly() : ChangelogMode.all();
   }
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
-    return SourceProvider.of(createSource());
+    LodestarSource source =
+        options.createSource(binding).withBucketKeys(keys.byColumn()).withMetadata(metadata);
+    source = watermarks == null ? source : source.withWatermarks(watermarks);
+    return SourceProvider.of(options.isInsertOnly() ? source.withInsertsOnly() : source);
   }
 
-  final LodestarSource createSource() {
-    return options.createSource(binding).withBucketKeys(keys.byColumn()).withMetadata(metadata);
+  /** An operator after the source would take the rows of all but the first bucket for late. */
+  @Override
+  public void applyWatermark(WatermarkStrategy<RowData> strategy) {
+    watermarks = strategy;
   }
 
   @Override
@@ -142,8 +142,7 @@ class LodestarTableSource
         accepted.add(filter);
       }
     }
-    if (!found.byColumn().keySet().containsAll(schema.getBucketKey())
-        || !prunesByKey.getAsBoolean()) {
+    if (!found.byColumn().keySet().containsAll(schema.getBucketKey())) {
       return Result.of(List.of(), filters);
     }
     keys = keys.and(found);
@@ -152,7 +151,11 @@ class LodestarTableSource
 
   @Override
   public DynamicTableSource copy() {
-    return new LodestarTableSource(this);
+    var copy = new LodestarTableSource(binding, options, isLookupAsync);
+    copy.keys = keys;
+    copy.metadata = metadata;
+    copy.watermarks = watermarks;
+    return copy;
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.lodestar.flink.table;
 
-import io.lodestar.flink.TaskEnvironments;
+import io.lodestar.flink.FlinkInternals;
 import io.lodestar.flink.sink.LodestarSink;
 import java.util.List;
 import org.apache.flink.api.common.ExecutionConfig;
@@ -41,12 +41,9 @@ record OrderedSinkProvider(LodestarSink sink) implements DataStreamSinkProvider 
   }
 
   /** A partitioning is no operator, so it changes no operator id. */
-  @SuppressWarnings("unchecked")
   private static void partitionBranches(
       UnionTransformation<?> union, int consumerParallelism, int defaultParallelism) {
-    var branches =
-        (List<Transformation<?>>)
-            TaskEnvironments.readField(UnionTransformation.class, "inputs", union);
+    List<Transformation<?>> branches = FlinkInternals.getMutableInputs(union);
     for (int index = 0; index < branches.size(); index++) {
       Transformation<?> branch = branches.get(index);
       if (branch instanceof UnionTransformation<?> nested) {

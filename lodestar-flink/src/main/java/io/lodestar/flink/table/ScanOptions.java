@@ -18,6 +18,7 @@ record ScanOptions(
     @Nullable Instant since,
     @Nullable Instant asOf,
     boolean isDeclaredBounded,
+    boolean isDeclaredInsertOnly,
     boolean isBatchJob) {
 
   static ScanOptions parse(ReadableConfig options, boolean isBatchJob) {
@@ -27,6 +28,7 @@ record ScanOptions(
             parseTime(options, ConnectorOptions.STARTUP_TIMESTAMP),
             parseTime(options, ConnectorOptions.AS_OF),
             options.get(ConnectorOptions.BOUNDED),
+            options.get(ConnectorOptions.INSERT_ONLY),
             isBatchJob);
     checkArgument(
         (scan.mode == StartupMode.TIMESTAMP) == (scan.since != null),
@@ -43,6 +45,10 @@ record ScanOptions(
 
   boolean isBounded() {
     return asOf != null || isDeclaredBounded || isBatchJob;
+  }
+
+  boolean isInsertOnly() {
+    return isBounded() || isDeclaredInsertOnly;
   }
 
   LodestarSource createSource(TableBinding binding) {

@@ -3,7 +3,7 @@ package io.lodestar.flink.random;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.flink.FlinkCluster;
-import io.lodestar.flink.TaskEnvironments;
+import io.lodestar.flink.FlinkInternals;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.table.annotation.DataTypeHint;
@@ -56,7 +56,7 @@ public final class PauseTask extends ScalarFunction {
 
   @Override
   public void open(FunctionContext context) {
-    task = TaskEnvironments.getRuntimeContext(context);
+    task = FlinkInternals.getRuntimeContext(context);
   }
 
   public Boolean eval(@DataTypeHint(inputGroup = InputGroup.ANY) Object unused) {

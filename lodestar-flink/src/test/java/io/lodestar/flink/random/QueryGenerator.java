@@ -6,21 +6,48 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.TypeMapping;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Generates a query over the views {@code a} and {@code b}. */
 final class QueryGenerator {
   /**
    * A query whose result is unique in {@code key}.
    *
-   * @param batchSql has a regular join where {@code streamingSql} has a lookup join, and no windows
-   * @param isShuffled whether it has a regular join or an aggregate
+   * @param isShuffled whether it has a regular join, an aggregate or a union
    */
-  record Query(String streamingSql, String batchSql, List<String> key, boolean isShuffled) {
+  record Query(List<String> branches, List<String> key, boolean isShuffled) {
+    String streamingSql() {
+      return String.join(" UNION ALL ", branches);
+    }
+
+    /** Has a regular join where {@link #streamingSql} has a lookup join, and no windows. */
+    String batchSql() {
+      return streamingSql().replace(LOOKUP_CLAUSE, "").replace(WINDOW_CLAUSE, "");
+    }
+
     boolean hasLookupJoin() {
-      return streamingSql.contains(LOOKUP_CLAUSE);
+      return streamingSql().contains(LOOKUP_CLAUSE);
+    }
+
+    /** Removes one feature that the connector may refuse. Returns no query if none is left. */
+    Optional<Query> removeVolatileFeature() {
+      return Stream.of(
+              replaceAll("change_offset / 2 >= \\d+", "TRUE", isShuffled),
+              replaceAll("change_offset AS", "CAST(0 AS BIGINT) AS", isShuffled),
+              replaceAll(LOOKUP_CLAUSE, "", true))
+          .filter(query -> !query.branches.equals(branches))
+          .findFirst();
+    }
+
+    private Query replaceAll(String regex, String replacement, boolean hasShuffle) {
+      return new Query(
+          branches.stream().map(sql -> sql.replaceAll(regex, replacement)).toList(),
+          key,
+          hasShuffle);
     }
   }
 
@@ -104,16 +131,34 @@ final class QueryGenerator {
             .stream()
             .map(index -> expressions.get(index) + " AS c" + index)
             .collect(Collectors.joining(", "));
-    String sql =
-        "SELECT %s FROM %s WHERE %s%s"
-            .formatted(selectList, from, String.join(" AND ", filters), grouping);
-    return new Query(
-        sql,
-        sql.replace(LOOKUP_CLAUSE, "").replace(WINDOW_CLAUSE, ""),
+    String sql = " FROM %s WHERE %s%s".formatted(from, String.join(" AND ", filters), grouping);
+    List<String> sinkKey =
         data.drawElements(
             IntStream.range(0, keyExpressions.size()).mapToObj(index -> "c" + index).toList(),
-            keyExpressions.size()),
-        isAggregate || (hasJoin && !isLookup));
+            keyExpressions.size());
+    if (!variants.contains(Variant.UNION)) {
+      return new Query(
+          List.of("SELECT " + selectList + sql), sinkKey, isAggregate || (hasJoin && !isLookup));
+    }
+    String predicate = isAggregate ? "MOD(COUNT(*), 4) < 2" : drawPredicate(inputColumns);
+    String conjunction = isAggregate && !grouping.contains("HAVING") ? " HAVING " : " AND ";
+    // Without this column, a row that moves can keep all of its values.
+    String branchColumn = data.drawChance(0.5) ? ", %d AS branch" : "";
+    return new Query(
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
+                    "SELECT "
+                        + selectList
+                        + branchColumn.formatted(index)
+                        + sql
+                        + conjunction
+                        + "("
+                        + predicate
+                        + (index == 0 ? ") IS TRUE" : ") IS NOT TRUE"))
+            .toList(),
+        sinkKey,
+        true);
   }
 
   private String drawJoin(boolean isLookup) {

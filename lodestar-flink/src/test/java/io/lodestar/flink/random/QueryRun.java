@@ -10,6 +10,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.FlinkCluster;
 import io.lodestar.flink.TestCluster;
 import io.lodestar.flink.TypeMapping;
+import io.lodestar.flink.plan.UnsupportedPlanException;
 import io.lodestar.flink.random.QueryGenerator.Query;
 import io.lodestar.launcher.Polling;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.table.api.TableEnvironment;
@@ -40,14 +42,17 @@ final class QueryRun implements AutoCloseable {
   private final String computedColumn;
   private final ModelTable left;
   private final ModelTable right;
-  private final Query query;
+
   private final String sink;
   private final Map<String, String> settings = new TreeMap<>();
   private final List<String> declarations = new ArrayList<>();
   private final List<String> addedSinkColumns = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private final List<Query> queriesWithoutScan = new ArrayList<>();
-  private final boolean isCheckpointed;
+  private final List<String> sinks = new ArrayList<>();
+  private Query query;
+  private boolean isCheckpointed;
+  private boolean separatesBranches;
   private String conflictClause = "";
   private JobID job;
   private PauseTask.Pause pause;
@@ -77,6 +82,7 @@ final class QueryRun implements AutoCloseable {
             + (variants.contains(Variant.PAUSED_TASK) ? " WHERE pause_task(a0)" : ""));
     declareTable("b", right.getName(), right.getSchema(), "");
     query = drawQuery();
+    separatesBranches = variants.contains(Variant.STATEMENT_SET);
     // Without progress markers or aligned checkpoints, a delete waits for the request timeout.
     boolean hasWatermarks = variants.contains(Variant.WATERMARK);
     // With unaligned checkpoints, one TaskManager cannot run a paused task and its replacement.
@@ -97,7 +103,12 @@ final class QueryRun implements AutoCloseable {
     left.writeRandomly(data.drawCount(0, 150));
     right.writeRandomly(150);
     createSink(sink, "sink");
-    startJob(Map.of());
+    sinks.add(sink);
+    if (variants.contains(Variant.STATEMENT_SET)) {
+      createSink(sink + "_second", "second_sink");
+      sinks.add(sink + "_second");
+    }
+    startAdmittedJob();
     for (int index = 0; index < FAULT_COUNT; index++) {
       writeSources();
       addColumns();
@@ -127,14 +138,16 @@ final class QueryRun implements AutoCloseable {
     resumePausedTask();
     // Draining writes whatever the job still holds, which must not change the table.
     flink.stopWithSavepoint(job, true);
-    assertThat(cluster.scanRows(sink)).containsExactlyInAnyOrderElementsOf(expected);
+    sinks.forEach(
+        name -> assertThat(cluster.scanRows(name)).containsExactlyInAnyOrderElementsOf(expected));
     if (variants.contains(Variant.BATCH_RUN)) {
       checkBoundedRun("batch", result);
     }
     if (variants.contains(Variant.BOUNDED_RUN)) {
       checkBoundedRun("streaming", result);
     }
-    List.of(left.getName(), right.getName(), sink).forEach(cluster.client.getAdmin()::dropTable);
+    Stream.concat(Stream.of(left.getName(), right.getName()), sinks.stream())
+        .forEach(cluster.client.getAdmin()::dropTable);
     return expected.size();
   }
 
@@ -152,7 +165,8 @@ final class QueryRun implements AutoCloseable {
   private void waitForSinkRows(List<Row> expected) {
     boolean unused =
         Polling.pollUntil(
-            CONVERGENCE_TIMEOUT, () -> cluster.scanRows(sink).equals(Set.copyOf(expected)));
+            CONVERGENCE_TIMEOUT,
+            () -> sinks.stream().map(cluster::scanRows).allMatch(Set.copyOf(expected)::equals));
   }
 
   private void checkBoundedRun(String runtimeMode, List<Row> expected) throws Exception {
@@ -169,7 +183,8 @@ final class QueryRun implements AutoCloseable {
     String sql = omitsWindows ? query.batchSql() : query.streamingSql();
     var overrides = Map.of("execution.runtime-mode", runtimeMode, "restart-strategy.type", "none");
     flink.waitUntilFinished(
-        submitInsert("INSERT INTO " + table + " " + sql, overrides, FlinkCluster::submitJob));
+        submitInserts(
+            List.of("INSERT INTO " + table + " " + sql), overrides, QueryRun::submitStatementSet));
     assertThat(cluster.scanRows(table)).containsExactlyInAnyOrderElementsOf(expected);
     cluster.client.getAdmin().dropTable(table);
   }
@@ -271,42 +286,84 @@ final class QueryRun implements AutoCloseable {
     return environment;
   }
 
+  /**
+   * Follows the advice of each refusal. What remains has only filters, regular joins, aggregates,
+   * windows and a union, and aligned checkpoints, so it must be admitted.
+   */
+  private void startAdmittedJob() throws Exception {
+    while (true) {
+      try {
+        startJob(Map.of());
+        return;
+      } catch (UnsupportedPlanException e) {
+        events.add("refused: " + e.getMessage());
+        String unaligned = "execution.checkpointing.unaligned.enabled";
+        if (e.getMessage().contains("aligned exactly-once")
+            && !"false".equals(settings.get(unaligned))) {
+          isCheckpointed = true;
+          settings.putAll(FlinkCluster.CHECKPOINTS);
+          settings.put(unaligned, "false");
+        } else if (e.getMessage().contains("Write one INSERT") && separatesBranches) {
+          separatesBranches = false;
+        } else {
+          query = query.removeVolatileFeature().orElseThrow(() -> e);
+        }
+      }
+    }
+  }
+
   private void startJob(Map<String, String> overrides) throws Exception {
     settings.put("parallelism.default", String.valueOf(data.drawCount(1, 3)));
-    String statement =
-        "INSERT INTO sink "
-            + (addedSinkColumns.isEmpty() ? "" : "/*+ OPTIONS('sink.delete-mode' = 'row') */ ")
-            + query.streamingSql();
+    String hint = addedSinkColumns.isEmpty() ? "" : "/*+ OPTIONS('sink.delete-mode' = 'row') */ ";
+    List<String> statements = new ArrayList<>();
+    for (String sql : separatesBranches ? query.branches() : List.of(query.streamingSql())) {
+      statements.add("INSERT INTO sink " + hint + sql);
+    }
+    if (variants.contains(Variant.STATEMENT_SET)) {
+      statements.add("INSERT INTO second_sink " + hint + query.streamingSql());
+    }
     job =
-        submitInsert(
-            statement,
+        submitInserts(
+            statements,
             overrides,
             variants.contains(Variant.AUTOMATIC_MODE)
                 ? QueryRun::submitInAutomaticMode
-                : FlinkCluster::submitJob);
+                : QueryRun::submitStatementSet);
     flink.waitUntilRunning(job);
   }
 
-  private JobID submitInsert(
-      String statement,
+  private JobID submitInserts(
+      List<String> statements,
       Map<String, String> overrides,
-      BiFunctionWithException<TableEnvironment, String, JobID, Exception> submitter)
+      BiFunctionWithException<TableEnvironment, List<String>, JobID, Exception> submitter)
       throws Exception {
     try {
-      return submitter.apply(createEnvironment(overrides), statement);
+      return submitter.apply(createEnvironment(overrides), statements);
     } catch (ValidationException e) {
       // The planner demands the clause if it cannot derive that the key is unique.
       assertThat(e).hasMessageContaining("ON CONFLICT");
       conflictClause = " ON CONFLICT DO DEDUPLICATE";
-      return submitter.apply(createEnvironment(overrides), statement + conflictClause);
+      return submitter.apply(
+          createEnvironment(overrides),
+          statements.stream().map(sql -> sql + conflictClause).toList());
     }
   }
 
+  private static JobID submitStatementSet(TableEnvironment environment, List<String> statements) {
+    return FlinkCluster.submitJob(
+        environment,
+        statements.size() == 1
+            ? statements.get(0)
+            : "EXECUTE STATEMENT SET BEGIN " + String.join("; ", statements) + "; END");
+  }
+
   /** SQL has no automatic mode, but a DataStream job that includes the statement has. */
-  private static JobID submitInAutomaticMode(TableEnvironment environment, String statement)
+  private static JobID submitInAutomaticMode(TableEnvironment environment, List<String> statements)
       throws Exception {
     var tables = (StreamTableEnvironmentImpl) environment;
-    tables.createStatementSet().addInsertSql(statement).attachAsDataStream();
+    var statementSet = tables.createStatementSet();
+    statements.forEach(statementSet::addInsertSql);
+    statementSet.attachAsDataStream();
     return tables
         .execEnv()
         .setRuntimeMode(RuntimeExecutionMode.AUTOMATIC)
@@ -332,7 +389,7 @@ final class QueryRun implements AutoCloseable {
     if (data.drawChance(0.4)) {
       events.add("add a column to " + sink);
       Column column = data.drawAddedColumn(cluster.client.openTable(sink).getSchema());
-      cluster.client.getAdmin().addColumn(sink, column);
+      sinks.forEach(name -> cluster.client.getAdmin().addColumn(name, column));
       addedSinkColumns.add(column.name());
     }
   }

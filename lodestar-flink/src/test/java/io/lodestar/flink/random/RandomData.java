@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.UUID;
 
 /** Draws schemas and rows. Each type has few values, so that keys, groups and joins collide. */
 final class RandomData {

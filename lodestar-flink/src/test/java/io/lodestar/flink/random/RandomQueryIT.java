@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs generated queries as streaming jobs from Lodestar into Lodestar, with failovers, rescaling,
- * added columns and each {@link Variant}. {@code -Dflink.firstSeed} and {@code -Dflink.seedCount}
- * select the seeds.
+ * added columns and each {@link Variant}. Each is refused, or equals its batch result. {@code
+ * -Dflink.firstSeed} and {@code -Dflink.seedCount} select the seeds.
  */
 @Timeout(600)
 class RandomQueryIT {

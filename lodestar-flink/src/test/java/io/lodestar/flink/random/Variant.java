@@ -8,7 +8,7 @@ import java.util.Set;
 enum Variant {
   /** The query can use a computed column, and the sink declares one before its columns. */
   COMPUTED_COLUMN(0.5),
-  /** The query selects the offset and has a lower bound on it, where that is supported. */
+  /** The query selects the offset and has a lower bound on it. */
   METADATA_COLUMNS(0.5),
   /** The left table has a {@code WATERMARK} clause, so the job has no progress markers. */
   WATERMARK(0.25),
@@ -23,7 +23,13 @@ enum Variant {
   /** The first fault resumes a savepoint that is not the job's newest. */
   OLDER_SAVEPOINT(0.4),
   /** A task is paused and replaced, and continues when its replacement has caught up. */
-  PAUSED_TASK(0.4);
+  PAUSED_TASK(0.4),
+  /** A predicate divides the query into two branches, between which its rows move. */
+  UNION(0.5),
+  /**
+   * Each branch is a statement of its own, and another writes the whole query to a second table.
+   */
+  STATEMENT_SET(0.4);
 
   /** These seeds have no variant. */
   private static final long LAST_PLAIN_SEED = 12;
