@@ -41,6 +41,9 @@ final class RequestPipeline {
     int estimateResultBytes();
   }
 
+  /** The result of a line that holds no request. Nothing is printed for it. */
+  static final Object[] NO_RESULT = {};
+
   private static final int MAX_PENDING_BYTES = 64 << 20;
 
   private record Pending(
@@ -100,8 +103,11 @@ final class RequestPipeline {
     if (!pending.result().isDone() && resultCount > 0) {
       printer.flush();
     }
-    resultCount++;
     Throwable failure = pending.result().handle((_, cause) -> cause).join();
+    if (failure == null && pending.result().resultNow().length == 0) {
+      return;
+    }
+    resultCount++;
     if (failure == null) {
       printer.print(pending.result().resultNow());
       return;

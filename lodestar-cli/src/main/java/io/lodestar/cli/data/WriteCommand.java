@@ -12,6 +12,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.WriteCallback;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.protocol.WriteStatus;
 import java.util.concurrent.Callable;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code lodestar write}. */
@@ -37,8 +39,20 @@ import picocli.CommandLine.Parameters;
       "The key is a UUIDv7, or TIME/NAME such as \"2027-01-10T08:30:00Z/order-1041\"."
     })
 public final class WriteCommand implements Callable<Integer> {
+  enum InputFormat {
+    OPERATIONS,
+    CHANGES
+  }
+
   @Parameters(paramLabel = "NAME", description = "The table.")
   private String tableName = "";
+
+  @Option(
+      names = "--input-format",
+      paramLabel = "operations|changes",
+      description =
+          "operations (the default), or changes, which applies the JSON lines of 'lodestar changes'.")
+  private InputFormat inputFormat = InputFormat.OPERATIONS;
 
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
@@ -46,7 +60,8 @@ public final class WriteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try (Lodestar client = clientOptions.connect()) {
-      var pipeline = new RequestPipeline(client.openTable(tableName), new WriteHandler());
+      var pipeline =
+          new RequestPipeline(client.openTable(tableName), new WriteHandler(inputFormat));
       StandardStreams streams = output.getStreams();
       return pipeline.run(
           streams.in(),
@@ -60,6 +75,11 @@ public final class WriteCommand implements Callable<Integer> {
 
   private static final class WriteHandler implements RequestPipeline.Handler {
     private final WriteSequencer sequencer = new WriteSequencer();
+    private final InputFormat format;
+
+    WriteHandler(InputFormat format) {
+      this.format = format;
+    }
 
     @Override
     public void addRequest(
@@ -69,7 +89,11 @@ public final class WriteCommand implements Callable<Integer> {
         int length,
         RequestBuffer buffer,
         CompletableFuture<@Nullable Object[]> result) {
-      JsonRequestParser.KeyedOperation parsed = parser.parseKeyedOperation(json, offset, length);
+      JsonRequestParser.KeyedOperation parsed = parseLine(parser, json, offset, length);
+      if (parsed == null) {
+        result.complete(RequestPipeline.NO_RESULT);
+        return;
+      }
       if (parsed.idempotencyKey() == null) {
         sequencer.awaitUnkeyedTurn(buffer);
         buffer.addWrite(parsed.operation(), new ResultCallback(result));
@@ -79,6 +103,18 @@ public final class WriteCommand implements Callable<Integer> {
         buffer.addIdempotentWrite(write, parsed.idempotencyKey(), new ResultCallback(result));
       }
       sequencer.recordWrite(result);
+    }
+
+    /** Returns null for a line that asks for no write. */
+    private JsonRequestParser.@Nullable KeyedOperation parseLine(
+        JsonRequestParser parser, byte[] json, int offset, int length) {
+      return switch (format) {
+        case OPERATIONS -> parser.parseKeyedOperation(json, offset, length);
+        case CHANGES -> {
+          ByteWriter write = parser.parseChange(json, offset, length);
+          yield write == null ? null : new JsonRequestParser.KeyedOperation(write, null);
+        }
+      };
     }
 
     @Override

@@ -63,6 +63,58 @@ class DataCommandsIT {
   }
 
   @Test
+  void writeRepeatsPrintedChangesExactly() {
+    String columns =
+        "id BIGINT, price DECIMAL(38,2), ratio DOUBLE, data BYTES, seen TIMESTAMP, note STRING";
+    createTable("printed", columns, "id", 2);
+    createTable("replayed", columns, "id", 3);
+    write(
+            "printed",
+            "{`op`:`upsert`,`row`:{`id`:9007199254740993,`price`:`123456789012345678901234567890.01`,`ratio`:`NaN`,`data`:`AP8=`,`seen`:`2027-01-10 06:18:00.000001+00`,`note`:`a`}}",
+            "{`op`:`upsert`,`row`:{`id`:9007199254740992,`note`:`b`}}",
+            "{`op`:`upsert`,`row`:{`id`:3,`ratio`:0.1,`note`:`c`}}",
+            "{`op`:`update`,`key`:{`id`:3},`set`:{`note`:null}}",
+            "{`op`:`delete`,`key`:{`id`:9007199254740992}}")
+        .expectExitCode(0);
+
+    CliRun copied =
+        run(
+            run("", "changes", "printed", "--positions").out(),
+            "write",
+            "replayed",
+            "--input-format=changes");
+
+    assertThat(copied.expectExitCode(0).getField("status")).hasSize(5).containsOnly("applied");
+    List<String> expected = run("", "scan", "printed").out().lines().toList();
+    assertThat(run("", "scan", "replayed").out().lines())
+        .hasSize(2)
+        .containsExactlyInAnyOrderElementsOf(expected);
+
+    String projected = run("", "changes", "printed", "--columns=id,note").out();
+    run(projected, "write", "replayed", "--input-format=changes").expectExitCode(0);
+    assertThat(run("", "scan", "replayed").out().lines())
+        .containsExactlyInAnyOrderElementsOf(expected);
+
+    String keyless = run("", "changes", "printed", "--columns=note").out();
+    for (String input :
+        List.of(keyless, "{\"op\":\"delete\",\"key\":{\"id\":3}}", "{\"op\":\"insert\"}", "{}")) {
+      assertThat(
+              run(input, "write", "replayed", "--input-format=changes")
+                  .expectExitCode(2)
+                  .getField("status"))
+          .containsOnly("rejected");
+    }
+  }
+
+  @Test
+  void errorNamesTheTableOption() {
+    createTable("optioned", "id INT", "id", 1);
+
+    assertThat(run("", "table", "set", "optioned", "restored-from=abc").expectExitCode(2).err())
+        .contains("table option 'restored-from' cannot be changed");
+  }
+
+  @Test
   void retentionThatExpiresHistoryNeedsConfirmation() throws InterruptedException {
     createTable("aging", "id INT", "id", 2);
     run("", "table", "set", "aging", "retention=90d").expectExitCode(0);

@@ -13,8 +13,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +92,8 @@ public final class TablePosition implements Serializable {
   }
 
   /** Returns the next offset of each bucket. Alone, these cannot resume a stream safely. */
-  public SortedMap<Integer, Long> getOffsets() {
-    return Collections.unmodifiableSortedMap(offsets);
+  public NavigableMap<Integer, Long> getOffsets() {
+    return Collections.unmodifiableNavigableMap(offsets);
   }
 
   /** Returns the next offset of {@code bucket}, which this position must have. */

@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ public final class JsonRequestParser {
   private final Schema schema;
   private final RowBuilder row;
   private final RowBuilder increments;
+  private final RowBuilder beforeImage;
   private final List<Condition> conditions = new ArrayList<>();
   private final ByteWriter output = new ByteWriter();
   private boolean acceptsIdempotencyKey;
@@ -72,6 +74,7 @@ public final class JsonRequestParser {
     this.schema = schema;
     row = new RowBuilder(schema);
     increments = new RowBuilder(schema);
+    beforeImage = new RowBuilder(schema);
   }
 
   public Schema getSchema() {
@@ -97,6 +100,17 @@ public final class JsonRequestParser {
     } finally {
       acceptsIdempotencyKey = false;
     }
+  }
+
+  /**
+   * Encodes the write that repeats a line of a change stream, in a buffer that the next call
+   * reuses. Columns that the line's image lacks keep their values. Returns null for a line with a
+   * position.
+   */
+  public @Nullable ByteWriter parseChange(byte[] json, int offset, int length) {
+    output.clear();
+    parseDocument(json, offset, length, this::readChange);
+    return output.getLength() == 0 ? null : output;
   }
 
   /**
@@ -235,6 +249,47 @@ public final class JsonRequestParser {
       case "update" -> OperationWriter.writeUpdate(output, row, increments, conditions);
       case "delete" -> OperationWriter.writeDelete(output, row, conditions);
       default -> {} // readBatch has encoded it.
+    }
+    OperationWriter.checkOperationLength(output.getLength());
+  }
+
+  private void readChange(JsonParser parser) throws IOException {
+    checkArgument(
+        parser.currentToken() == JsonToken.START_OBJECT, "a change must be a JSON object");
+    row.clear();
+    beforeImage.clear();
+    String kind = null;
+    boolean hasPosition = false;
+    for (String field; (field = parser.nextFieldName()) != null; ) {
+      if (parser.nextToken() == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      switch (field) {
+        case "op" -> kind = parser.getText();
+        case "before" -> readColumns(parser, "'before'", Scope.ANY, beforeImage);
+        case "after" -> readColumns(parser, "'after'", Scope.ANY, row);
+        case "position" -> hasPosition = true;
+        case "bucket", "offset", "timestamp" -> {}
+        default ->
+            throw new IllegalArgumentException(
+                "a change has no field '" + field + "'; expected a line of 'lodestar changes'");
+      }
+      parser.skipChildren();
+    }
+    if (kind == null) {
+      checkArgument(hasPosition, "'op' is missing; expected insert, update or delete");
+      return;
+    }
+    checkArgument(
+        List.of("insert", "update", "delete").contains(kind),
+        "unknown op '%s'; expected insert, update or delete",
+        kind);
+    if (kind.equals("delete")) {
+      OperationWriter.writeDelete(output, beforeImage, List.of());
+    } else if (IntStream.range(0, schema.getColumnCount()).allMatch(row::isAssigned)) {
+      OperationWriter.writeUpsert(output, row, List.of());
+    } else {
+      OperationWriter.writeUpdate(output, row, null, List.of());
     }
     OperationWriter.checkOperationLength(output.getLength());
   }

@@ -118,7 +118,12 @@ public final class ComparisonParser {
 
   private static Object parseValue(Column column, Matcher match) {
     String quoted = match.group("quoted");
-    // Without quotes, "a = b" and "a = null" would silently compare with the words themselves.
+    checkArgument(
+        !"null".equalsIgnoreCase(match.group("bare")),
+        "no comparison with NULL is ever true; write %s IS NULL or %s IS NOT NULL",
+        column.name(),
+        column.name());
+    // Without quotes, "a = b" would silently compare with the word itself.
     checkArgument(
         quoted != null || column.type().getWidth() != DataType.VARIABLE_WIDTH,
         "column '%s' has type %s, so the value %s needs single quotes",

@@ -5,10 +5,27 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 
 /** Converts between instants and microseconds since the epoch. */
 public final class Timestamps {
+  /** {@link DateTimeFormatter#ISO_DATE_TIME}, but an offset may also be +HH or +HHMM. */
+  private static final DateTimeFormatter FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .optionalStart()
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .parseStrict()
+          .parseCaseSensitive()
+          .appendPattern("['['VV']']")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   private Timestamps() {}
 
   /** Drops nanoseconds. Throws {@link ArithmeticException} outside the range of a long. */
@@ -35,7 +52,7 @@ public final class Timestamps {
     }
     String iso = text.trim().replaceFirst(" ", "T");
     var time =
-        DateTimeFormatter.ISO_DATE_TIME.parseBest(
+        FORMAT.parseBest(
             iso.indexOf(':') < 0 ? iso + "T00:00" : iso, Instant::from, LocalDateTime::from);
     return time instanceof LocalDateTime local ? local.toInstant(ZoneOffset.UTC) : (Instant) time;
   }

@@ -122,7 +122,9 @@ class RowEncodingTest {
       value = {
         "stock = 1 OR stock = 2|joined by AND",
         "stock = 1 AND|joined by AND",
-        "sku = null|single quotes",
+        "sku = milk|single quotes",
+        "sku != NULL|write sku IS NULL or sku IS NOT NULL",
+        "sku = null|IS NULL",
         "weight = 1|unknown column 'weight'"
       })
   void invalidComparisonNamesItsCause(String text, String expectedMessage) {

@@ -1,6 +1,7 @@
 package io.lodestar.core.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.DateTimeException;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimestampsTest {
   @Test
@@ -39,5 +42,26 @@ class TimestampsTest {
             "2027-01-01T00:00:00.0123456789Z")) {
       assertThatThrownBy(() -> Timestamps.parse(text)).isInstanceOf(DateTimeException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-10 06:18:00+00",
+        "2027-01-10 01:18:00.000-05",
+        "2027-01-10T11:48+0530",
+        "2027-01-10T11:48:00+05:30",
+        "2027-01-10t06:18z",
+        "2027-01-10T07:18:00+01:00[Europe/Paris]"
+      })
+  void acceptsEveryFormOfOffset(String text) {
+    assertThat(Timestamps.parse(text)).isEqualTo("2027-01-10T06:18:00Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2027-02-30 06:18:00+00", "2027-01-10 06:18:00+19", "2027-01-10 06:18:00+053"})
+  void refusesAnInvalidDateOrOffset(String text) {
+    assertThatIllegalArgumentException().isThrownBy(() -> Timestamps.parseArgument(text));
   }
 }

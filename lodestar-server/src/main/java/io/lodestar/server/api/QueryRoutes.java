@@ -43,14 +43,17 @@ final class QueryRoutes {
   private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofSeconds(20);
 
   private final ReaderRoutes readers;
+  private final Duration maxStreamDuration;
   private final BudgetedScans scans;
   private final MemoryAccount streamQueues;
   private final MemoryGate coldReadGate;
   private final int maxQueryCount;
   private final Semaphore freeQueries;
 
-  QueryRoutes(long heapBytes, MemoryBudget memory, ReaderRoutes readers) {
+  QueryRoutes(
+      long heapBytes, MemoryBudget memory, ReaderRoutes readers, Duration maxStreamDuration) {
     this.readers = readers;
+    this.maxStreamDuration = maxStreamDuration;
     streamQueues = memory.openSharedAccount(MemoryPool.HTTP_STREAMS, 2);
     coldReadGate = new MemoryGate(memory.openAccount(MemoryPool.HTTP_STREAMS, 2));
     scans = new BudgetedScans(memory.openSharedAccount(MemoryPool.SCANS), SCAN_MEMORY_TIMEOUT);
@@ -66,7 +69,7 @@ final class QueryRoutes {
             getColumns(call),
             call.getQueryParameter("where").orElse(null),
             getBuckets(call));
-    runQuery(call, sink -> query.run(table, sink, scans));
+    runQuery(call, null, sink -> query.run(table, sink, scans));
   }
 
   void readChanges(HttpCall call, Table table) {
@@ -94,6 +97,7 @@ final class QueryRoutes {
     }
     runQuery(
         call,
+        query.follow() ? maxStreamDuration : null,
         sink -> {
           streamQueues.acquire(STREAM_QUEUE_BYTES);
           try {
@@ -104,13 +108,13 @@ final class QueryRoutes {
         });
   }
 
-  private void runQuery(HttpCall call, Consumer<ResultSink> query) {
+  private void runQuery(HttpCall call, @Nullable Duration maxDuration, Consumer<ResultSink> query) {
     if (!freeQueries.tryAcquire()) {
       throw new HttpException(
           503, "the node is at its limit of " + maxQueryCount + " scans and streams");
     }
     try {
-      var sink = new ResponseSink(call);
+      var sink = new ResponseSink(call, maxDuration);
       query.accept(sink);
       sink.finish();
     } finally {
@@ -143,8 +147,12 @@ final class QueryRoutes {
     private @Nullable JsonLinesWriter writer;
     private final PositionThrottle positions = new PositionThrottle();
 
-    ResponseSink(HttpCall call) {
+    private final @Nullable Duration maxDuration;
+    private final long startNanos = System.nanoTime();
+
+    ResponseSink(HttpCall call, @Nullable Duration maxDuration) {
       this.call = call;
+      this.maxDuration = maxDuration;
     }
 
     @Override
@@ -169,6 +177,13 @@ final class QueryRoutes {
     @Override
     public void checkpoint(Supplier<String> position) {
       flush(positions.offerPosition(position));
+      if (maxDuration != null
+          && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(maxDuration) >= 0) {
+        finish();
+        // A final chunk would tell the client that it has every change.
+        throw new UncheckedIOException(
+            new IOException("the stream has run for http.stream-duration=" + maxDuration));
+      }
     }
 
     void finish() {

@@ -10,6 +10,7 @@ import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.api.TableCache.NamedTable;
+import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
@@ -43,7 +44,9 @@ public final class TableApi {
     rows = new RowRoutes(exchanges);
     writes = new WriteRoutes(exchanges);
     readers = new ReaderRoutes(node, exchanges);
-    queries = new QueryRoutes(heapBytes, node.memory(), readers);
+    queries =
+        new QueryRoutes(
+            heapBytes, node.memory(), readers, node.config().get(Settings.HTTP_STREAM_DURATION));
     this.client = client;
     tables = new TableCache(() -> node.metadata().get(), client);
   }

@@ -57,6 +57,13 @@ public final class Settings {
           config -> config.get(Settings.LISTEN_ADDRESS).port() + HTTP_PORT_OFFSET,
           "The port of the status page, the metrics, the Iceberg catalog and the HTTP API. 0 turns HTTP off.");
 
+  public static final Setting<Duration> HTTP_STREAM_DURATION =
+      define(
+          "http.stream-duration",
+          ofDuration("1s"),
+          "15m",
+          "How long an HTTP stream with `follow=true` runs before its client has to resume it. A client that has stopped reading holds one of the node's streams for that long.");
+
   public static final Setting<Address> LISTEN_ADDRESS =
       defineComputed(
           "listen-address",

@@ -162,11 +162,11 @@ final class TableAdmin {
   }
 
   CompletableFuture<TableInfo> setOptions(AdminRpcs.SetTableOptions request) {
-    Map<String, String> changes = checkOptions(request.options());
     checkArgument(
-        !changes.containsKey(TableInfo.RESTORED_OPTION),
+        request.options() == null || !request.options().containsKey(TableInfo.RESTORED_OPTION),
         "table option '%s' cannot be changed",
         TableInfo.RESTORED_OPTION);
+    Map<String, String> changes = checkOptions(request.options());
     return updateTable(
         new AdminRequest(
             request.requestId(),

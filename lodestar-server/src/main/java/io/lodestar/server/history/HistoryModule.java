@@ -19,7 +19,6 @@ import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -196,7 +195,11 @@ final class HistoryModule implements ControllerModule {
   }
 
   private static void checkUuid(String text) {
-    checkArgument(UUID.fromString(text).toString().equals(text), "'%s' is not a UUID", text);
+    checkArgument(
+        text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"),
+        "table option '%s' is '%s'; expected a UUID",
+        TableInfo.RESTORED_OPTION,
+        text);
   }
 
   private TablePublisher getPublisher(int tableId) {

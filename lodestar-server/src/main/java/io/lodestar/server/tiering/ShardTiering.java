@@ -51,7 +51,6 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
       long[] groupIds) {}
 
   private final EventLoop loop;
-  private final ColdHistory history;
   private final ControllerClient controller;
   private final TieringBuffer buffer;
   private final long maxDeferralNanos;
@@ -76,7 +75,6 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
       long maxDeferralNanos) {
     this.buffer = buffer;
     this.maxDeferralNanos = maxDeferralNanos;
-    this.history = history;
     loop = history.loop();
     this.controller = controller;
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.core.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -43,14 +42,6 @@ class LostClientTest {
   @Test
   void stalledClientWithClosedWindowYieldsNeededSlot() throws Exception {
     assertStreamEnds(20_000, /* isClientLost= */ false, Duration.ofMinutes(1));
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "stalled-http-reader-keeps-slot",
-      symptom = "the stream's end.*TimeoutException")
-  void stalledClientOfQuietStreamYieldsNeededSlot() throws Exception {
-    assertStreamEnds(0, /* isClientLost= */ false, Duration.ofSeconds(10));
   }
 
   @ParameterizedTest

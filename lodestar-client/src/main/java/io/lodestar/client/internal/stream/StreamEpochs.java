@@ -1,6 +1,5 @@
 package io.lodestar.client.internal.stream;
 
-import com.google.common.collect.Maps;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.EpochHistory;
@@ -33,8 +32,9 @@ final class StreamEpochs {
 
   /** {@code offsets} must not exceed the stream's next offsets. Thread-safe. */
   TablePosition toPosition(Map<Integer, Long> offsets) {
-    return TablePosition.of(table.getInfo().uuid(), offsets, epochs)
-        .withTerms(Maps.transformEntries(offsets, terms::findTerm));
+    Map<Integer, Integer> termIds = new TreeMap<>();
+    offsets.forEach((bucket, offset) -> termIds.put(bucket, terms.findTerm(bucket, offset)));
+    return TablePosition.of(table.getInfo().uuid(), offsets, epochs).withTerms(termIds);
   }
 
   /** Thread-safe. */
