@@ -1,5 +1,6 @@
 import io.lodestar.client.Field;
 import io.lodestar.client.Guard;
+import io.lodestar.client.IdempotencyKeys;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.NumericField;
 import io.lodestar.client.OutcomeUnknownException;
@@ -34,8 +35,9 @@ public final class CheckoutService {
     this.table = table;
   }
 
-  void addStock(String sku, long units) {
-    table.updateColumns(createKey(sku, STOCK_ROW), UNITS.addValue(units));
+  /** Repeating a call with the same {@code deliveryKey}, an idempotency key, adds nothing more. */
+  void addStock(String deliveryKey, String sku, long units) {
+    table.write(Write.update(createKey(sku, STOCK_ROW), UNITS.addValue(units)), deliveryKey);
   }
 
   long getStock(String sku) {
@@ -80,7 +82,9 @@ public final class CheckoutService {
       var spec =
           TableSpec.of(args[1], SKU, ORDER_ID, UNITS).withPrimaryKey(SKU, ORDER_ID).withBucketKey(SKU);
       var checkout = new CheckoutService(client.createTable(spec));
-      checkout.addStock("milk", 100);
+      String deliveryKey = IdempotencyKeys.generateKey();
+      checkout.addStock(deliveryKey, "milk", 100);
+      checkout.addStock(deliveryKey, "milk", 100);
       List<Callable<Boolean>> attempts = new ArrayList<>();
       for (int attempt = 0; attempt < 2000; attempt++) {
         String orderId = "order-" + attempt / 2;

@@ -123,6 +123,8 @@ public record RandomTable(
       }
       runCommand(random, arguments);
     }
+    // New idempotency keys would otherwise get unknown outcomes for a minute.
+    runCommand(random, List.of("table", "key-horizon", copyName, "--reset"));
     return new RandomTable(
         cluster, seed, copyName, copy, operations, openHandles(cluster, copyName));
   }

@@ -119,7 +119,7 @@ public final class Bucket implements StateMachine {
     historyGuard = new HistoryGuard(this, context);
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
     keyPages = new KeyPages(context.loop(), context.wal(), table.getGroupId(bucket));
-    keyExporter = new KeyExporter(context.loop(), keyPages);
+    keyExporter = new KeyExporter(context.loop(), keyPages, context.keyBudget());
     byte[] durableState = index.getDurableState();
     boolean hasLostKeys =
         durableState != null && !keyPages.hasPages(LogState.readManifest(durableState));

@@ -81,7 +81,9 @@ final class EpochStarter {
    */
   private void compareWithHistory(HistoryFence.HistoryEnd end) {
     if (end.offset() <= changelog.getHotStartOffset() || end.offset() > position.endOffset()) {
-      proposeEpoch(end, end.offset() <= position.endOffset());
+      // A restored bucket takes over history even if that is empty, which sets its key horizon.
+      boolean isRestored = replica.getCommittedConfiguration().epoch() == 0;
+      proposeEpoch(end, !isRestored && end.offset() <= position.endOffset());
       return;
     }
     changelog.readChanges(

@@ -33,6 +33,24 @@ public final class KeyBudget {
         / (memory.isFull() && cachedSegments.isEmpty() ? 8 : 1);
   }
 
+  /**
+   * Returns how many bytes of keys each bucket may include in a snapshot. All can be exported at
+   * once, and stay in the follower's memory until its next log cut, so together they must fit the
+   * account.
+   */
+  long computeExportLimit() {
+    long[] sizes = stores.stream().mapToLong(KeyStore::getWalBytes).sorted().toArray();
+    long remainingBytes = memory.getLimitBytes();
+    for (int index = 0; index < sizes.length; index++) {
+      long shareBytes = remainingBytes / (sizes.length - index);
+      if (sizes[index] > shareBytes) {
+        return shareBytes;
+      }
+      remainingBytes -= sizes[index];
+    }
+    return Long.MAX_VALUE;
+  }
+
   void addStore(KeyStore store) {
     stores.add(store);
   }

@@ -7,12 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Includes in a snapshot for a follower the key segments that it names. They are first read from
- * disk. Beyond {@link #MAX_BYTES} the oldest are omitted, and the follower gets a higher horizon.
+ * disk. Beyond a limit the oldest are omitted, and the follower gets a higher horizon.
  */
 public final class KeyExporter {
   /** About 1.3 million keys. It must fit between the two limits of a replica's snapshots. */
@@ -23,13 +22,15 @@ public final class KeyExporter {
 
   private final EventLoop loop;
   private final KeyPages pages;
+  private final KeyBudget budget;
 
   /** By the number of a segment's last page. Empty for a segment that is being read. */
   private final Map<Long, List<byte[]>> loadedPages = new HashMap<>();
 
   private EventLoop.@Nullable Timer releaseTimer;
 
-  public KeyExporter(EventLoop loop, KeyPages pages) {
+  public KeyExporter(EventLoop loop, KeyPages pages, KeyBudget budget) {
+    this.budget = budget;
     this.loop = loop;
     this.pages = pages;
   }
@@ -41,11 +42,12 @@ public final class KeyExporter {
   public boolean tryIncludePages(IdempotencyTable table) {
     KeyStore.forgetDeletedSegments(table, pages);
     List<KeySegment> segments = table.getSegments();
+    long maxBytes = Math.min(MAX_BYTES, budget.computeExportLimit());
     int omittedCount = segments.size();
     for (long byteCount = 0; omittedCount > 0; omittedCount--) {
       KeySegment segment = segments.get(omittedCount - 1);
       byteCount += segment.pages == null ? segment.getByteCount() : 0;
-      if (byteCount > MAX_BYTES) {
+      if (byteCount > maxBytes) {
         break;
       }
     }
@@ -57,11 +59,12 @@ public final class KeyExporter {
         isComplete &= !segment.pages.isEmpty();
       }
     }
-    loadedPages
-        .keySet()
-        .retainAll(
-            segments.stream().map(segment -> segment.lastNumber).collect(Collectors.toSet()));
-    releasePagesLater();
+    close();
+    if (isComplete) {
+      loadedPages.clear();
+    } else {
+      releaseTimer = loop.schedule(RELEASE_DELAY_NANOS, loadedPages::clear);
+    }
     return isComplete;
   }
 
@@ -80,10 +83,5 @@ public final class KeyExporter {
           result -> loadedPages.replace(number, result));
     }
     return requireNonNull(loadedPages.get(number));
-  }
-
-  private void releasePagesLater() {
-    close();
-    releaseTimer = loop.schedule(RELEASE_DELAY_NANOS, loadedPages::clear);
   }
 }

@@ -14,6 +14,7 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.server.replication.Replica;
+import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -352,6 +353,38 @@ class ExpiryScenarioTest {
     assertThatCode(() -> writeBurst(table, 20_000))
         .as("writes after clients were killed")
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void replicaWhoseSnapshotOmitsOldKeysDoesNotApplyThemAgain() {
+    // Keys then have their least pool, of 4 MiB, which limits the snapshots.
+    settings =
+        Map.of("memory.budget", "1MiB", "wal.retained-size", "0", "balance.enabled", "false");
+    startCluster(3);
+    writeNewKeys(2000, 100);
+    long groupId = table.getInfo().getGroupId(0);
+    SimulatedNode leader = cluster.findLeader(groupId).orElseThrow();
+    Replica leaderReplica = leader.findReplica(groupId).orElseThrow();
+    long lastIndex = leaderReplica.getLastIndex();
+    cluster.pollUntil("the log is cut", () -> leaderReplica.getLogStartIndex() >= lastIndex);
+    WriteResult old = increment("new0");
+    WriteResult recent = increment("new150000");
+
+    SimulatedNode wiped = cluster.getNode(leader.getId() % 3 + 1);
+    wiped.replaceDisk(new MemoryDisk());
+    wiped.start();
+    cluster.awaitHealthy();
+    assertThat(increment("new0")).isEqualTo(old);
+    cluster.pollUntil(
+        "the wiped node leads",
+        () -> {
+          leaderReplica.transferLeadership(wiped.getId());
+          return wiped.findReplica(groupId).orElseThrow().isLeader();
+        });
+
+    assertExpired("new0");
+    assertThat(increment("new150000")).isEqualTo(recent);
+    assertThat(increment("last")).isEqualTo(new WriteResult.Applied(0, 200_000));
   }
 
   @Test

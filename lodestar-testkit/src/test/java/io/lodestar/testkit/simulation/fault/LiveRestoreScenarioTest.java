@@ -20,6 +20,7 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -32,6 +33,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores from a table whose changes are not yet due for tiering. */
 class LiveRestoreScenarioTest {
@@ -50,6 +53,25 @@ class LiveRestoreScenarioTest {
     assertThat(await(admin.restoreTableAsync("copy", "source", null, 0)).schema().hasColumn("note"))
         .isTrue();
     assertThat(countRows("copy")).isEqualTo(ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyEvaluatesOnlyKeysFromOneMinuteAfterTheRestore(boolean isEmpty) {
+    var keys = new TimedKeys(simulation::getTrueTimeMicros);
+    Write write = Write.upsert(Row.of("id", 1));
+    Table source = createSource(3);
+    String oldKey = keys.getKey("old");
+    if (!isEmpty) {
+      await(source.writeAsync(write, oldKey));
+    }
+    await(admin.restoreTableAsync("copy", "source", null, 0));
+    Table copy = await(client.openTableAsync("copy"));
+
+    assertThatThrownBy(() -> await(copy.writeAsync(write, oldKey)))
+        .hasStackTraceContaining("the table was restored");
+    simulation.runFor(Duration.ofSeconds(61));
+    assertThat(await(copy.writeAsync(write, keys.getKey("new"))).isApplied()).isTrue();
   }
 
   @Test
