@@ -8,6 +8,7 @@ import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Credentials;
 import io.lodestar.kafka.cluster.GatewayMembership;
 import io.lodestar.kafka.cluster.PeerProbe;
+import io.lodestar.kafka.group.GroupDirectory;
 import io.lodestar.kafka.log.LogResources;
 import io.lodestar.kafka.log.TopicDirectory;
 import io.lodestar.kafka.protocol.GatewayListener;
@@ -47,9 +48,11 @@ public final class KafkaGateway {
     try (Lodestar client = Lodestar.connectToCluster(config.client());
         var serverSocket = new ServerSocket()) {
       var topics = new TopicDirectory(client, resources);
+      var groups = new GroupDirectory(membership);
+      groups.startCleanup();
       var router =
           new RequestRouter(
-              topics, membership, tls == null ? null : tls.authenticator(), heapBytes / 32);
+              topics, groups, membership, tls == null ? null : tls.authenticator(), heapBytes / 32);
       probePeers(config, credentials, membership);
       bindSocket(serverSocket, config.listenAddress());
       LOG.info(

@@ -3,6 +3,7 @@ package io.lodestar.cli.kafka;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
@@ -16,12 +17,16 @@ import io.lodestar.launcher.LocalGateway;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.Ports;
 import io.lodestar.launcher.ProcessCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -33,7 +38,7 @@ final class GatewayFixture implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** A small heap, so that the cache evicts and the cursors queue. */
-  private static final List<String> JVM_OPTIONS =
+  static final List<String> JVM_OPTIONS =
       List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-ea");
 
   final ProcessCluster cluster;
@@ -70,7 +75,10 @@ final class GatewayFixture implements AutoCloseable {
                         new Address("127.0.0.1", Ports.allocatePort()),
                         Lifetime.ATTACHED))
             .toList();
-    gateways.forEach(this::startGateway);
+    gateways.parallelStream().forEach(this::startGateway);
+    if (credentials == null) {
+      findCoordinator("any");
+    }
   }
 
   static ClusterSpec createSpec(int nodeCount) {
@@ -109,6 +117,30 @@ final class GatewayFixture implements AutoCloseable {
         TableSpec.of(name, schema)
             .withBucketCount(bucketCount)
             .withReplicaCount(cluster.getNodes().size()));
+  }
+
+  /** Waits until all gateways name the same coordinator, as they do once they know each other. */
+  @CanIgnoreReturnValue
+  LocalGateway findCoordinator(String groupId) {
+    Set<Integer> ports = new HashSet<>();
+    Polling.waitUntil(
+        "the gateways agree on the coordinator",
+        TIMEOUT,
+        () -> {
+          ports.clear();
+          for (LocalGateway gateway : gateways) {
+            try (var member = new RawMember(gateway.getAddress(), groupId, "")) {
+              ports.add(member.findCoordinatorPort());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+          return ports.size() == 1;
+        });
+    return gateways.stream()
+        .filter(gateway -> ports.contains(gateway.getAddress().port()))
+        .findAny()
+        .orElseThrow();
   }
 
   Admin newAdmin() {

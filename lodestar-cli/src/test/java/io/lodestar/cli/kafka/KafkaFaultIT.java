@@ -13,6 +13,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.ClientInternals;
+import io.lodestar.client.internal.stream.NamedReaderClient;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.LocalGateway;
 import io.lodestar.launcher.Polling;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -85,7 +89,55 @@ class KafkaFaultIT {
   }
 
   @Test
-  void declaredLossStopsOnlyTheConsumersThatReadLostChanges() {
+  void groupSeesNoGapAndKeepsItsCommitsWhileItsCoordinatorFails() {
+    var items = new ItemWriter(fixture, "items");
+    fixture.writeUntilCold("items", () -> items.writeChanges(100));
+    LocalGateway coordinator = fixture.findCoordinator("pricing");
+    List<Runnable> faults =
+        List.of(
+            () -> {},
+            coordinator::kill,
+            () -> {
+              fixture.startGateway(coordinator);
+              fixture.cluster.killNode(
+                  fixture.client.getAdmin().getClusterStatus().controllerLeaderId());
+            },
+            coordinator::pause,
+            coordinator::resume);
+    var history = new GroupHistory();
+    items.startWriting();
+    try (var first = new GroupMember(fixture, "pricing", "items", history);
+        var second = new GroupMember(fixture, "pricing", "items", history)) {
+      for (Runnable fault : faults) {
+        fault.run();
+        long startMillis = System.currentTimeMillis();
+        Polling.waitUntil(
+            "both members have committed new changes of all their partitions",
+            TIMEOUT,
+            () ->
+                first.getAssignment().size() == BUCKET_COUNT / 2
+                    && second.getAssignment().size() == BUCKET_COUNT / 2
+                    && history.countPartitionsCommittedAfter(startMillis) == BUCKET_COUNT);
+        System.out.printf("group current after %d ms%n", System.currentTimeMillis() - startMillis);
+      }
+      items.stopWriting();
+      List<JsonNode> changes = fixture.listChanges("items");
+      Polling.waitUntil(
+          "the group has committed every change",
+          TIMEOUT,
+          () -> {
+            List.of(first, second).forEach(GroupMember::getAssignment);
+            return history.countCommittedRecords() == changes.size();
+          });
+
+      assertChanges("items", history.listRecords(), changes);
+      assertThat(items.table.getReaders().findOffsets("pricing").getOffsets())
+          .isEqualTo(history.getCommits());
+    }
+  }
+
+  @Test
+  void declaredLossStopsOnlyTheConsumersThatReadLostChanges() throws Exception {
     Table table = fixture.createTable("stock", Schema.parse("id INT", "id"), 1);
     var partition = new TopicPartition("stock", 0);
     fixture.writeUntilCold("stock", () -> table.upsertRow(Row.of("id", 0)));
@@ -106,6 +158,7 @@ class KafkaFaultIT {
       Table recovered = fixture.client.openTable("stock");
       IntStream.range(200, 210).forEach(id -> recovered.upsertRow(Row.of("id", id)));
 
+      assertGroupStopsUntilReset(recovered, keptCount);
       assertThatThrownBy(() -> ahead.poll(TIMEOUT))
           .hasMessageContaining(KafkaGatewayIT.INVALID_POSITION);
       resumed.seek(partition, new OffsetAndMetadata(keptCount + 5, Optional.of(0), ""));
@@ -114,6 +167,24 @@ class KafkaFaultIT {
       assertThat(pollRecords(behind, keptCount + 9).subList(keptCount - 1, keptCount + 9))
           .map(ReceivedRecord::key)
           .isEqualTo(IntStream.range(200, 210).mapToObj(id -> "{\"id\":" + id + "}").toList());
+    }
+  }
+
+  /** The loss also took the controller's last commits, so this stores one of the old epoch. */
+  private void assertGroupStopsUntilReset(Table table, long keptCount) throws Exception {
+    var lost = TablePosition.of(table.getInfo().uuid(), Map.of(0, keptCount + 5), Map.of(0, 0));
+    new NamedReaderClient(ClientInternals.getContext(table)).commitProgress("mirror", lost);
+    Map<String, Object> settings = Map.of("group.id", "mirror");
+    try (var member = fixture.newConsumer(settings)) {
+      member.subscribe(List.of("stock"));
+      assertThatThrownBy(() -> member.poll(TIMEOUT))
+          .hasMessageContaining(KafkaGroupIT.INVALID_OFFSETS);
+    }
+    try (Admin admin = fixture.newAdmin();
+        var member = fixture.newConsumer(settings)) {
+      KafkaGroupIT.resetGroup(admin, "mirror", new TopicPartition("stock", 0), keptCount);
+      member.subscribe(List.of("stock"));
+      assertThat(pollRecords(member, 10).getFirst().key()).isEqualTo("{\"id\":200}");
     }
   }
 

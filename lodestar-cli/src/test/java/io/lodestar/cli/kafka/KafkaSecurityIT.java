@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -78,6 +80,38 @@ class KafkaSecurityIT {
         }
       }
     }
+  }
+
+  @Test
+  void groupBelongsToItsFirstCaller() throws Exception {
+    var partition = new TopicPartition("orders", 0);
+    Map<String, Object> owner = useToken("reader");
+    Map<String, Object> other = useCertificate("service");
+    Map<String, Object> operator = useCertificate("admin");
+    List.of(owner, other, operator)
+        .forEach(settings -> settings.put("bootstrap.servers", fixture.getBootstrapServers()));
+    List.of(owner, other).forEach(settings -> settings.put("group.id", "pricing"));
+    try (Admin otherAdmin = Admin.create(other);
+        Admin operatorAdmin = Admin.create(operator)) {
+      try (var member = fixture.newConsumer(owner);
+          var intruder = fixture.newConsumer(other)) {
+        member.subscribe(List.of("orders"));
+        pollRecords(member, 1);
+        intruder.subscribe(List.of("orders"));
+        assertThatThrownBy(() -> intruder.poll(TIMEOUT))
+            .isInstanceOf(GroupAuthorizationException.class);
+        member.commitSync();
+      }
+      assertThatThrownBy(() -> KafkaGroupIT.resetGroup(otherAdmin, "pricing", partition, 0))
+          .hasCauseInstanceOf(GroupAuthorizationException.class);
+      assertThatThrownBy(() -> otherAdmin.deleteConsumerGroups(List.of("pricing")).all().get())
+          .hasCauseInstanceOf(GroupAuthorizationException.class);
+
+      KafkaGroupIT.resetGroup(operatorAdmin, "pricing", partition, 0);
+    }
+    var reader = fixture.client.openTable("orders").getReaders().listLags().getFirst();
+    assertThat(reader.owner()).isEqualTo("reader");
+    assertThat(reader.countLag()).isEqualTo(1);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.lodestar.kafka.table.EpochOffset;
 import io.lodestar.kafka.table.TableSource;
 import io.lodestar.kafka.table.TopicName;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,19 @@ public final class TopicDirectory {
     return await(client.getAdmin().listTablesAsync()).stream()
         .filter(table -> caller.hasPermission(Permission.READ, table.name()))
         .toList();
+  }
+
+  /** Opens the tables that have not been used yet, and returns both topics of each. */
+  public List<TopicLog> listTopics(Caller caller) {
+    List<TopicLog> logs = new ArrayList<>();
+    for (TableInfo table : listTables(caller)) {
+      for (TopicName name : TopicName.listTopics(table.name())) {
+        TopicLog log = getTopic(name.toString(), caller);
+        boolean isCurrent = log.getSource().getInfo().uuid().equals(table.uuid());
+        logs.add(isCurrent ? log : openTopic(name.toString(), caller));
+      }
+    }
+    return logs;
   }
 
   /** Maps the buckets of {@code table} to the epochs that are known without asking the leaders. */

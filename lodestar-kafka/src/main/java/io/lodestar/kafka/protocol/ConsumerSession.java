@@ -10,9 +10,16 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSession;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.jspecify.annotations.Nullable;
 
 /** What one connection keeps between requests. Its thread owns it. */
@@ -32,6 +39,9 @@ final class ConsumerSession {
   /** The live gateways at the last fetch. */
   @Nullable List<Broker> fetchBrokers;
 
+  /** The table of each topic whose group offsets this connection has used. */
+  final Map<String, UUID> usedTables = new HashMap<>();
+
   private final Map<String, TopicReader> readers = new HashMap<>();
   private final Semaphore wakeUps = new Semaphore(0);
   private final Runnable waiter = wakeUps::release;
@@ -44,6 +54,19 @@ final class ConsumerSession {
     Caller current = caller;
     checkState(current != null, "the connection is not authenticated");
     return current;
+  }
+
+  /** Kafka's coordinator takes the request's version and the member's description from it. */
+  RequestContext createContext(RequestHeader header) {
+    return new RequestContext(
+        header,
+        remoteAddress.toString(),
+        remoteAddress.getAddress(),
+        KafkaPrincipal.ANONYMOUS,
+        ListenerName.forSecurityProtocol(SecurityProtocol.PLAINTEXT),
+        SecurityProtocol.PLAINTEXT,
+        ClientInformation.EMPTY,
+        /* fromPrivilegedListener= */ false);
   }
 
   TopicReader getReader(TopicLog log, String clientId) {

@@ -1,7 +1,12 @@
 package io.lodestar.kafka.protocol;
 
 import io.lodestar.core.security.Authenticator;
+import io.lodestar.core.security.Caller;
 import io.lodestar.kafka.cluster.GatewayMembership;
+import io.lodestar.kafka.group.CommitHandler;
+import io.lodestar.kafka.group.GroupAdminHandler;
+import io.lodestar.kafka.group.GroupDirectory;
+import io.lodestar.kafka.group.MembershipHandler;
 import io.lodestar.kafka.log.TopicDirectory;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -17,15 +22,27 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.SendBuilder;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.DeleteGroupsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.HeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.SaslAuthenticateRequest;
 import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Parses requests, and passes each to its handler. Thread-safe. */
@@ -42,6 +59,16 @@ public final class RequestRouter {
               Map.entry(ApiKeys.FETCH, 12),
               Map.entry(ApiKeys.LIST_OFFSETS, 6),
               Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
+              Map.entry(ApiKeys.FIND_COORDINATOR, 3),
+              Map.entry(ApiKeys.JOIN_GROUP, 9),
+              Map.entry(ApiKeys.SYNC_GROUP, 5),
+              Map.entry(ApiKeys.HEARTBEAT, 4),
+              Map.entry(ApiKeys.LEAVE_GROUP, 5),
+              Map.entry(ApiKeys.OFFSET_COMMIT, 8),
+              Map.entry(ApiKeys.OFFSET_FETCH, 7),
+              Map.entry(ApiKeys.LIST_GROUPS, 4),
+              Map.entry(ApiKeys.DESCRIBE_GROUPS, 5),
+              Map.entry(ApiKeys.DELETE_GROUPS, 2),
               // librdkafka fetches only from a broker that advertises Produce.
               Map.entry(ApiKeys.PRODUCE, 9)));
 
@@ -52,10 +79,14 @@ public final class RequestRouter {
   private final MetadataHandler metadata;
   private final OffsetsHandler offsets;
   private final FetchHandler fetches;
+  private final MembershipHandler members;
+  private final CommitHandler commits;
+  private final GroupAdminHandler groupAdmin;
 
   /** {@code responseBytes} limits the records in responses that have not been sent yet. */
   public RequestRouter(
       TopicDirectory topics,
+      GroupDirectory groups,
       GatewayMembership membership,
       @Nullable Authenticator authenticator,
       long responseBytes) {
@@ -63,6 +94,9 @@ public final class RequestRouter {
     metadata = new MetadataHandler(topics, membership);
     offsets = new OffsetsHandler(topics);
     fetches = new FetchHandler(topics, membership, responseBytes);
+    members = new MembershipHandler(groups, topics, membership);
+    commits = new CommitHandler(groups, topics);
+    groupAdmin = new GroupAdminHandler(groups, topics);
   }
 
   /** Returns the response to one request. After an exception the connection must close. */
@@ -109,7 +143,29 @@ public final class RequestRouter {
           sasl.handleHandshake(request.data(), request.version(), session);
       case SaslAuthenticateRequest request -> sasl.handleAuthenticate(request.data(), session);
       case ProduceRequest request -> refuseProduce(request);
-      default -> listApiVersions();
+      case ApiVersionsRequest _ -> listApiVersions();
+      default -> handleGroupRequest(anyRequest, session.createContext(header), session);
+    };
+  }
+
+  private ApiMessage handleGroupRequest(
+      AbstractRequest anyRequest, RequestContext context, ConsumerSession session) {
+    Caller caller = session.getCaller();
+    return switch (anyRequest) {
+      case FindCoordinatorRequest request -> members.handleFindCoordinator(request);
+      case JoinGroupRequest request -> members.handleJoin(request, context, caller);
+      case SyncGroupRequest request -> members.handleSync(request, context, caller);
+      case HeartbeatRequest request -> members.handleHeartbeat(request, context, caller);
+      case LeaveGroupRequest request -> members.handleLeave(request, context, caller);
+      case OffsetCommitRequest request ->
+          commits.handleCommit(request.data(), context, caller, session.usedTables);
+      case OffsetFetchRequest request ->
+          commits.handleOffsetFetch(request, caller, session.usedTables);
+      case ListGroupsRequest request -> groupAdmin.handleList(request.data(), context, caller);
+      case DescribeGroupsRequest request ->
+          groupAdmin.handleDescribe(request.data(), context, caller);
+      case DeleteGroupsRequest request -> groupAdmin.handleDelete(request.data(), caller);
+      default -> throw new IllegalStateException(anyRequest.apiKey().name + " has no handler");
     };
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.kafka.table;
 
+import static io.lodestar.kafka.table.KafkaPositions.toPosition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -16,7 +17,6 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
-import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
@@ -28,10 +28,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One table, addressed by Kafka's offsets. No other class converts between them and positions.
- * Thread-safe. Its methods fail with {@link LodestarException}.
+ * One table, addressed by Kafka's offsets. Thread-safe. Its methods fail with {@link
+ * LodestarException}.
  */
 public final class TableSource {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
@@ -102,6 +103,15 @@ public final class TableSource {
 
   /** Returns the offset below which {@code currentEpoch} has the changes of {@code oldEpoch}. */
   public long findCommonEndOffset(int bucket, int oldEpoch, int currentEpoch) {
+    BucketStatus status =
+        await(() -> finder.findStatuses(List.of(bucket), LEADER_TIMEOUT)).get(bucket);
+    if (status == null) {
+      throw new LodestarException(ErrorCode.UNAVAILABLE, "bucket " + bucket + " has no leader");
+    }
+    // Only a position's term could show that the replaced log had the same changes.
+    if (oldEpoch < status.lastReplacingEpoch()) {
+      return 0;
+    }
     EpochHistory epochs =
         await(() -> context.getClient().call(HistoryRpcs.GET_OFFSETS, getReference())).epochs();
     if (epochs.getLastEpoch(bucket) < currentEpoch
@@ -113,6 +123,11 @@ public final class TableSource {
     return epochs.getCommonEndOffset(bucket, oldEpoch);
   }
 
+  /** Returns the named readers, as {@code callerName} may use them; as a node may if it is null. */
+  public ReaderStore openReaders(@Nullable String callerName) {
+    return new ReaderStore(context, callerName);
+  }
+
   /** Opens a stream that never ends. */
   public ChangeStream followFrom(Map<Integer, EpochOffset> starts) {
     return openStream(starts, StreamEnd.NEVER, LIVE_READ_AHEAD);
@@ -120,7 +135,8 @@ public final class TableSource {
 
   /** Opens a stream up to the exclusive {@code ends}. */
   public ChangeStream openRange(Map<Integer, EpochOffset> starts, Map<Integer, EpochOffset> ends) {
-    return openStream(starts, new StreamEnd.AtOffsets(toPosition(ends)), RANGE_READ_AHEAD);
+    return openStream(
+        starts, new StreamEnd.AtOffsets(toPosition(getInfo(), ends)), RANGE_READ_AHEAD);
   }
 
   /** Returns the epoch of the changes of {@code bucket} that {@code stream} has returned. */
@@ -131,7 +147,9 @@ public final class TableSource {
   private ChangeStream openStream(
       Map<Integer, EpochOffset> starts, StreamEnd end, ReadAhead readAhead) {
     StreamOptions options =
-        StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(toPosition(starts))).withEnd(end);
+        StreamOptions.DEFAULT
+            .withStart(new StreamStart.AtOffsets(toPosition(getInfo(), starts)))
+            .withEnd(end);
     // Old changes do not reveal an added column.
     return SessionStream.awaitOpening(
         context.getClient(),
@@ -139,13 +157,6 @@ public final class TableSource {
             context
                 .joinNextRefresh()
                 .thenCompose(_ -> SessionStream.open(context, options, readAhead)));
-  }
-
-  private TablePosition toPosition(Map<Integer, EpochOffset> offsets) {
-    return TablePosition.of(
-        getInfo().uuid(),
-        Maps.transformValues(offsets, EpochOffset::offset),
-        Maps.transformValues(offsets, EpochOffset::epoch));
   }
 
   private HistoryRpcs.TableReference getReference() {

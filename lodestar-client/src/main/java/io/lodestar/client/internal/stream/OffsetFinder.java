@@ -237,7 +237,8 @@ public final class OffsetFinder {
         answer.hotStartOffset(),
         answer.tieredOffset(),
         answer.offset(),
-        answer.epoch());
+        answer.epoch(),
+        answer.lastReplacingEpoch());
   }
 
   private static <T> Map<Integer, T> mapAnswers(

@@ -1,0 +1,2 @@
+/** Consumer groups: members in memory, offsets in named readers. */
+package io.lodestar.kafka.group;

@@ -1,0 +1,76 @@
+package io.lodestar.kafka.table;
+
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.NamedReaderClient;
+import io.lodestar.client.stream.NamedReaders;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.stream.ReaderRpcs;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A table's named readers, as one caller uses them through the gateway. Its calls block. */
+public final class ReaderStore {
+  /** A reader's generation and committed offsets. A deleted reader keeps a generation. */
+  public record ReaderSnapshot(
+      boolean exists, long generation, Map<Integer, EpochOffset> offsets) {}
+
+  private final TableContext table;
+  private final NamedReaderClient readers;
+
+  ReaderStore(TableContext table, @Nullable String callerName) {
+    this.table = table;
+    readers = new NamedReaderClient(table, callerName);
+  }
+
+  public List<String> listNames() {
+    return readers.mapLags(NamedReaders.ReaderLag::name);
+  }
+
+  public ReaderSnapshot findReader(String name) {
+    var selection = new ReaderRpcs.Selection(HistoryRpcs.TableReference.of(table.getInfo()), name);
+    ReaderRpcs.ReaderLookup lookup =
+        table.getClient().await(() -> table.getClient().call(ReaderRpcs.FIND, selection));
+    return new ReaderSnapshot(
+        lookup.reader() != null,
+        lookup.generation(),
+        KafkaPositions.toOffsets(readers.toPosition(lookup)));
+  }
+
+  /** Refuses the commits of all earlier generations, and returns the new one. */
+  public long startGeneration(String name) {
+    return readers.startGeneration(name).getGeneration();
+  }
+
+  /**
+   * Stores {@code offsets} unless the generation of {@code current} has ended. Returns the
+   * generation of the next commit, which is a new one if an offset moved backward.
+   */
+  public long commitOffsets(
+      String name, ReaderSnapshot current, Map<Integer, EpochOffset> offsets) {
+    TablePosition position =
+        KafkaPositions.toPosition(table.getInfo(), offsets).withGeneration(current.generation());
+    boolean isRewind =
+        offsets.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getValue().offset()
+                        < current
+                            .offsets()
+                            .getOrDefault(entry.getKey(), entry.getValue())
+                            .offset());
+    if (isRewind) {
+      return table
+          .getClient()
+          .awaitMutation(() -> readers.resetOffsetsAsync(name, current.generation(), position))
+          .getGeneration();
+    }
+    readers.commitOffsets(name, position);
+    return current.generation();
+  }
+
+  public void deleteReader(String name) {
+    readers.deleteReader(name);
+  }
+}
