@@ -34,7 +34,7 @@ public final class BaseFallback {
     String fileName = ((UnreadableFileException) failure).getFileName();
     // Each plan can name another endpoint of the store.
     String objectName = fileName.substring(fileName.lastIndexOf('/') + 1);
-    // An expired URL and a collected base look missing too, but not again in a new plan.
+    // A collected base looks missing too, but not again in a new plan.
     if (!(failure instanceof CorruptFileException) && !objectName.equals(missingObjectName)) {
       missingObjectName = objectName;
       return false;

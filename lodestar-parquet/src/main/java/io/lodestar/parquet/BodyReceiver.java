@@ -46,8 +46,9 @@ final class BodyReceiver implements Flow.Subscriber<List<ByteBuffer>> {
   public synchronized void onNext(List<ByteBuffer> buffers) {
     for (ByteBuffer buffer : buffers) {
       int length = buffer.remaining();
-      if (!closed && receivedLength + length <= expectedLength) {
-        buffer.get(array, offset + (int) receivedLength, length);
+      if (!closed && receivedLength < expectedLength) {
+        int count = Math.min(length, expectedLength - (int) receivedLength);
+        buffer.get(array, offset + (int) receivedLength, count);
         lastProgressNanos = System.nanoTime();
       }
       receivedLength += length;

@@ -3,7 +3,7 @@ package io.lodestar.parquet;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** A file is missing, truncated or corrupt, or its URL has expired. The blob store itself works. */
+/** A file is missing, truncated or corrupt. The blob store itself works. */
 public class UnreadableFileException extends IOException {
   private static final long serialVersionUID = 1L;
 

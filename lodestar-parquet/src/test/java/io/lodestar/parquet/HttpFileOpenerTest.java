@@ -10,9 +10,11 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,9 +26,13 @@ class HttpFileOpenerTest {
   private enum Fault {
     SERVER_ERROR,
     STALLED_BODY,
-    EXPIRED
+    EXPIRED,
+    MISSING,
+    THROTTLED
   }
 
+  private static final Map<Fault, Integer> STATUSES =
+      Map.of(Fault.SERVER_ERROR, 500, Fault.EXPIRED, 403, Fault.MISSING, 404, Fault.THROTTLED, 503);
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
 
   private final RandomTable table = new RandomTable(3, 1, 100);
@@ -65,10 +71,28 @@ class HttpFileOpenerTest {
   void reportsAnExpiredUrlWithoutRetryingOrRevealingItsSignature() {
     faults.add(Fault.EXPIRED);
     assertThatThrownBy(() -> readChanges(Duration.ofSeconds(30)))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("denied access with HTTP status 403 (AccessDenied)")
+        .hasMessageNotContaining("missing")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void reportsAMissingFileWithoutRetrying() {
+    faults.add(Fault.MISSING);
+
+    assertThatThrownBy(() -> readChanges(Duration.ofSeconds(30)))
         .isExactlyInstanceOf(UnreadableFileException.class)
         .hasCauseInstanceOf(FileNotFoundException.class)
-        .hasMessageContaining("403")
+        .hasMessageContaining("404")
         .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void outlastsThrottling() throws IOException {
+    faults.addAll(Collections.nCopies(5, Fault.THROTTLED));
+
+    assertThat(readChanges(Duration.ofSeconds(30))).isEqualTo(table.getChanges(0));
   }
 
   private List<RandomTable.Change> readChanges(Duration timeout) throws IOException {
@@ -86,8 +110,13 @@ class HttpFileOpenerTest {
     int start = Integer.parseInt(range.group(1));
     int length = Integer.parseInt(range.group(2)) + 1 - start;
     Fault fault = faults.poll();
-    if (fault == Fault.SERVER_ERROR || fault == Fault.EXPIRED) {
-      exchange.sendResponseHeaders(fault == Fault.EXPIRED ? 403 : 503, -1);
+    Integer status = fault == null ? null : STATUSES.get(fault);
+    if (status != null) {
+      byte[] body =
+          "<Error><Code>AccessDenied</Code><Signature>secret</Signature></Error>"
+              .getBytes(StandardCharsets.UTF_8);
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
       exchange.close();
       return;
     }

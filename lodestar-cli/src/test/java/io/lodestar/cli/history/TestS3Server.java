@@ -35,7 +35,10 @@ public final class TestS3Server implements AutoCloseable {
 
   /** Returns the settings of a node that keeps its history at {@code location}. */
   public Map<String, String> getSettings(String location) {
-    S3Options options = getOptions();
+    return createSettings(location, getOptions());
+  }
+
+  static Map<String, String> createSettings(String location, S3Options options) {
     return Map.of(
         "blob.location", location,
         "blob.s3.endpoint", options.endpoint(),

@@ -27,7 +27,6 @@ import java.util.function.Supplier;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.FileInfo;
-import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.RangeReadable;
@@ -58,6 +57,7 @@ public final class BlobStore implements AutoCloseable {
   private final @Nullable Executor readExecutor;
   private final @Nullable Executor metadataExecutor;
   private final @Nullable StoreIdentity identity;
+  private final boolean checksAfterWrites;
 
   /** Takes ownership of {@code io}, whose input streams must be {@link RangeReadable}. */
   public BlobStore(DelegateFileIO io, String root, Signer signer) {
@@ -74,7 +74,7 @@ public final class BlobStore implements AutoCloseable {
       Signer signer,
       @Nullable Executor readExecutor,
       @Nullable Executor metadataExecutor) {
-    this(io, root, signer, readExecutor, metadataExecutor, null);
+    this(io, root, signer, readExecutor, metadataExecutor, null, /* checksAfterWrites= */ true);
   }
 
   private BlobStore(
@@ -83,7 +83,9 @@ public final class BlobStore implements AutoCloseable {
       Signer signer,
       @Nullable Executor readExecutor,
       @Nullable Executor metadataExecutor,
-      @Nullable StoreIdentity identity) {
+      @Nullable StoreIdentity identity,
+      boolean checksAfterWrites) {
+    this.checksAfterWrites = checksAfterWrites;
     this.metadataExecutor = metadataExecutor;
     this.identity = identity;
     this.readExecutor = readExecutor;
@@ -135,7 +137,27 @@ public final class BlobStore implements AutoCloseable {
    */
   public BlobStore requireIdentity(UUID clusterId) {
     return new BlobStore(
-        io, root, signer, readExecutor, metadataExecutor, new StoreIdentity(this, clusterId));
+        io,
+        root,
+        signer,
+        readExecutor,
+        metadataExecutor,
+        new StoreIdentity(this, clusterId),
+        /* checksAfterWrites= */ true);
+  }
+
+  /**
+   * Returns a view whose writes are not followed by a check of the identity, for a caller that
+   * afterwards looks for all its objects with {@link #checkExistence}.
+   */
+  public BlobStore deferWriteChecks() {
+    return new BlobStore(
+        io, root, signer, readExecutor, metadataExecutor, identity, /* checksAfterWrites= */ false);
+  }
+
+  /** Returns the requests so far, or nothing for a directory. */
+  public List<RequestCount> listRequestCounts() {
+    return io instanceof S3ObjectIO objects ? objects.listRequestCounts() : List.of();
   }
 
   /** Returns the generations of a result of {@link #requireIdentity}. */
@@ -154,6 +176,12 @@ public final class BlobStore implements AutoCloseable {
   void checkIdentityBeforeRequest() {
     if (identity != null && !(root.startsWith("s3://") && identity.isVerified())) {
       identity.verifyStore();
+    }
+  }
+
+  void checkIdentityAfterWrite() {
+    if (checksAfterWrites) {
+      checkIdentity();
     }
   }
 
@@ -198,7 +226,7 @@ public final class BlobStore implements AutoCloseable {
       return input.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + getLocation(name), e);
-    } catch (RuntimeException e) {
+    } catch (UncheckedIOException e) {
       // A wrong store explains a missing object.
       checkIdentity();
       throw e;
@@ -220,7 +248,7 @@ public final class BlobStore implements AutoCloseable {
         (position, array, offset, length) -> {
           try {
             readRange(name, position, array, offset, length);
-          } catch (RuntimeException e) {
+          } catch (UncheckedIOException e) {
             checkLength(name, position + length);
             throw e;
           }
@@ -240,9 +268,14 @@ public final class BlobStore implements AutoCloseable {
   /** Returns whether {@code name} exists and has exactly {@code length} bytes. */
   public boolean hasObject(String name, long length) {
     checkIdentityBeforeRequest();
-    InputFile file = io.newInputFile(getLocation(name));
-    if (file.exists() && file.getLength() == length) {
-      return true;
+    try {
+      if (io.newInputFile(getLocation(name)).getLength() == length) {
+        return true;
+      }
+    } catch (UncheckedIOException e) {
+      if (!(e.getCause() instanceof FileNotFoundException)) {
+        throw e;
+      }
     }
     checkIdentity();
     return false;

@@ -53,10 +53,6 @@ final class EndpointSelector {
     }
   }
 
-  int getEndpointCount() {
-    return endpoints.length;
-  }
-
   /** Returns the endpoint for a request whose failure is passed to {@link #recordFailure}. */
   int selectForRequest() {
     return selectEndpoint(/* probesAll= */ false);

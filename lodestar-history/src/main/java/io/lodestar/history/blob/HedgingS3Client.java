@@ -6,7 +6,10 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -35,9 +38,19 @@ final class HedgingS3Client extends DelegatingS3Client {
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
   private static final int MAX_HEDGED_UPLOAD_BYTES = 4 << 20;
 
-  /** A new thread inherits the caller's priority, which a pooled one would not. */
-  private static final Executor THREAD_PER_TASK =
-      task -> Thread.ofPlatform().name("lodestar-s3").daemon().start(task);
+  /** Each caller has its own threads, because a thread inherits the priority of its creator. */
+  private static final ThreadLocal<Executor> CALLER_THREADS =
+      ThreadLocal.withInitial(
+          () ->
+              new ThreadPoolExecutor(
+                  0,
+                  Integer.MAX_VALUE,
+                  10,
+                  TimeUnit.SECONDS,
+                  new SynchronousQueue<>(),
+                  Thread.ofPlatform().name("lodestar-s3").daemon().factory()));
+
+  private static final Executor ATTEMPT_EXECUTOR = task -> CALLER_THREADS.get().execute(task);
 
   private final S3Client client;
   private final String bucket;
@@ -58,18 +71,18 @@ final class HedgingS3Client extends DelegatingS3Client {
             ThreadLocalRandom.current().nextInt(endpointCount),
             HEDGE_DELAY,
             this::probeEndpoint,
-            THREAD_PER_TASK,
+            ATTEMPT_EXECUTOR,
             System::nanoTime);
     hedger =
         new RequestHedger(
-            endpoints, HEDGE_DELAY, HedgingS3Client::isEndpointFailure, THREAD_PER_TASK);
+            endpoints, HEDGE_DELAY, HedgingS3Client::isEndpointFailure, ATTEMPT_EXECUTOR);
   }
 
   EndpointSelector getEndpoints() {
     return endpoints;
   }
 
-  /** Copies a small body, because the caller deletes its staging file after the first response. */
+  /** A hedged attempt can outlive the call, so it gets a copy of the body. */
   @Override
   public PutObjectResponse putObject(PutObjectRequest request, RequestBody body) {
     if (body.optionalContentLength().orElse(Long.MAX_VALUE) > MAX_HEDGED_UPLOAD_BYTES) {
@@ -102,7 +115,7 @@ final class HedgingS3Client extends DelegatingS3Client {
     return response;
   }
 
-  /** Iceberg takes a download as a stream, so only the wait for its headers is hedged. */
+  /** A download is a stream, so only the wait for its headers is hedged. */
   @Override
   protected <T extends S3Request, R> R invokeOperation(T request, Function<T, R> operation) {
     if (request instanceof GetObjectRequest

@@ -14,9 +14,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends an idempotent request again, to the next endpoint, if it is slow or its endpoint fails. The
- * first answer counts. Earlier attempts continue, so a uniformly slow store costs no extra latency.
- * Thread-safe and blocking.
+ * Sends an idempotent request again, to the next endpoint, if it is slow. The first answer counts,
+ * and the caller repeats a request whose attempts have all failed. Earlier attempts continue, so a
+ * uniformly slow store costs no extra latency. Thread-safe and blocking.
  */
 final class RequestHedger {
   static final int MAX_ATTEMPT_COUNT = 4;
@@ -128,12 +128,8 @@ final class RequestHedger {
       }
     }
 
-    /** An attempt includes the SDK's retries, so only another endpoint justifies a further one. */
     private void handleFailure(Throwable failure) {
-      boolean isAnswer = !isEndpointFailure.test(failure);
-      if (!isAnswer && attemptCount < Math.min(MAX_ATTEMPT_COUNT, endpoints.getEndpointCount())) {
-        startAttempt();
-      } else if (isAnswer || (runningCount == 0 && outcomes.isEmpty())) {
+      if (!isEndpointFailure.test(failure) || (runningCount == 0 && outcomes.isEmpty())) {
         Throwables.throwIfUnchecked(failure);
         throw new IllegalStateException(failure);
       }

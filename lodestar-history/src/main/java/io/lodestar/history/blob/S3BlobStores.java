@@ -12,16 +12,13 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.iceberg.aws.s3.S3FileIO;
-import org.apache.iceberg.io.OutputFile;
-import org.apache.iceberg.util.ThreadPools;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -39,7 +36,7 @@ import software.amazon.awssdk.services.s3.presigner.model.PresignedGetObjectRequ
 
 /** Connects a {@link BlobStore} to an S3-compatible service. */
 final class S3BlobStores {
-  /** Iceberg ends a key at {@code ?} or {@code #}. */
+  /** The Iceberg library of an outside engine ends a key at {@code ?} or {@code #}. */
   private static final Pattern LOCATION_SYNTAX = Pattern.compile("s3://([^/?#]+)/?([^?#]*)");
 
   private static final Duration MAX_SIGNATURE_LIFETIME = Duration.ofDays(7);
@@ -126,6 +123,8 @@ final class S3BlobStores {
             .chunkedEncodingEnabled(false)
             .build();
     var clock = new S3Clock();
+    var counter = new S3RequestCounter();
+    // S3Requests repeats requests.
     // Many S3-compatible services know only Content-MD5, not the SDK's newer checksums.
     S3ClientBuilder clientBuilder =
         S3Client.builder()
@@ -134,7 +133,12 @@ final class S3BlobStores {
             .serviceConfiguration(configuration)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(overrides -> overrides.addExecutionInterceptor(clock))
+            .overrideConfiguration(
+                overrides ->
+                    overrides
+                        .addExecutionInterceptor(clock)
+                        .addExecutionInterceptor(counter)
+                        .retryStrategy(AwsRetryStrategy.doNotRetry()))
             .addPlugin(LegacyMd5Plugin.create())
             .httpClientBuilder(
                 Apache5HttpClient.builder()
@@ -156,21 +160,8 @@ final class S3BlobStores {
       clientBuilder.endpointOverride(URI.create(urls.getFirst()));
     }
     var client = new HedgingS3Client(clientBuilder.build(), bucket, urls);
-    // Iceberg's pools register shutdown hooks on first use, which is an Error during a stop.
-    ThreadPools.getWorkerPool();
-    var io =
-        new S3FileIO(() -> client) {
-          private static final long serialVersionUID = 1L;
-
-          @Override
-          public OutputFile newOutputFile(String path) {
-            return new S3OutputFile(
-                client, bucket, parseLocation(path).group(2), newInputFile(path));
-          }
-        };
-    io.initialize(Map.of());
     return new BlobStore(
-        io,
+        new S3ObjectIO(client, bucket, counter),
         location,
         new PresigningSigner(presigners, client.getEndpoints(), clock, credentials, region),
         RangeSource.newReadExecutor(READ_THREAD_COUNT),

@@ -1,16 +1,19 @@
 package io.lodestar.history.blob;
 
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.parquet.remote.RequestPacer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Uploads an object from memory, one part at a time. Iceberg's stream stages its parts in files,
@@ -21,6 +24,7 @@ final class S3UploadStream extends PositionOutputStream {
   static final int PART_BYTES = 10 << 20;
 
   private final S3Client client;
+  private final S3Requests requests;
   private final String bucket;
   private final String key;
   private final List<CompletedPart> parts = new ArrayList<>();
@@ -31,7 +35,8 @@ final class S3UploadStream extends PositionOutputStream {
   private @Nullable RuntimeException failure;
   private boolean closed;
 
-  S3UploadStream(S3Client client, String bucket, String key) {
+  S3UploadStream(S3Client client, S3Requests requests, String bucket, String key) {
+    this.requests = requests;
     this.client = client;
     this.bucket = bucket;
     this.key = key;
@@ -93,43 +98,51 @@ final class S3UploadStream extends PositionOutputStream {
     }
   }
 
-  private void uploadPart() throws IOException {
+  private void uploadPart() {
     if (uploadId == null) {
       uploadId =
-          client.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
+          sendRequest(
+                  () -> client.createMultipartUpload(request -> request.bucket(bucket).key(key)))
+              .uploadId();
     }
     int partNumber = parts.size() + 1;
     String digest = computeDigest();
     String entityTag =
-        client
-            .uploadPart(
-                request ->
-                    request
-                        .bucket(bucket)
-                        .key(key)
-                        .uploadId(uploadId)
-                        .partNumber(partNumber)
-                        .contentMD5(digest),
-                createBody())
+        sendRequest(
+                () ->
+                    client.uploadPart(
+                        request ->
+                            request
+                                .bucket(bucket)
+                                .key(key)
+                                .uploadId(uploadId)
+                                .partNumber(partNumber)
+                                .contentMD5(digest),
+                        createBody()))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
     bufferedLength = 0;
   }
 
-  private void completeUpload() throws IOException {
+  private void completeUpload() {
     if (uploadId == null) {
       String digest = computeDigest();
-      client.putObject(request -> request.bucket(bucket).key(key).contentMD5(digest), createBody());
+      sendRequest(
+          () ->
+              client.putObject(
+                  request -> request.bucket(bucket).key(key).contentMD5(digest), createBody()));
       return;
     }
     uploadPart();
-    client.completeMultipartUpload(
-        request ->
-            request
-                .bucket(bucket)
-                .key(key)
-                .uploadId(uploadId)
-                .multipartUpload(upload -> upload.parts(parts)));
+    sendRequest(
+        () ->
+            client.completeMultipartUpload(
+                request ->
+                    request
+                        .bucket(bucket)
+                        .key(key)
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts))));
   }
 
   /** Returns {@code cause}. */
@@ -137,7 +150,10 @@ final class S3UploadStream extends PositionOutputStream {
     failure = cause;
     if (uploadId != null) {
       try {
-        client.abortMultipartUpload(request -> request.bucket(bucket).key(key).uploadId(uploadId));
+        sendRequest(
+            () ->
+                client.abortMultipartUpload(
+                    request -> request.bucket(bucket).key(key).uploadId(uploadId)));
       } catch (RuntimeException e) {
         cause.addSuppressed(e);
       }
@@ -145,8 +161,15 @@ final class S3UploadStream extends PositionOutputStream {
     return cause;
   }
 
-  private String computeDigest() throws IOException {
-    return Md5Utils.md5AsBase64(openBuffer());
+  @CanIgnoreReturnValue
+  private <T> T sendRequest(RequestPacer.Attempt<T> call) {
+    return requests.sendRequest("write s3://" + bucket + "/" + key, call);
+  }
+
+  @SuppressWarnings("deprecation") // S3 asks for MD5.
+  private String computeDigest() {
+    return Base64.getEncoder()
+        .encodeToString(Hashing.md5().hashBytes(buffer, 0, bufferedLength).asBytes());
   }
 
   private RequestBody createBody() {

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.InputFile;
@@ -25,6 +26,14 @@ abstract class SimpleFileIO implements DelegateFileIO {
   abstract int readAt(String location, long position, byte[] array, int offset, int length)
       throws IOException;
 
+  /** Returns all of an object. A missing one causes an {@link UncheckedIOException}. */
+  byte[] readObject(String location) throws IOException {
+    var file = new ObjectFile(location);
+    byte[] content = new byte[Math.toIntExact(file.getLength())];
+    new ObjectStream(file).readFully(0, content);
+    return content;
+  }
+
   /** Starts an object that appears atomically when the stream is closed. */
   abstract PositionOutputStream createObject(String location) throws IOException;
 
@@ -39,7 +48,7 @@ abstract class SimpleFileIO implements DelegateFileIO {
   }
 
   @Override
-  public final void deleteFiles(Iterable<String> locations) {
+  public void deleteFiles(Iterable<String> locations) {
     locations.forEach(this::deleteFile);
   }
 
@@ -138,8 +147,10 @@ abstract class SimpleFileIO implements DelegateFileIO {
 
     @Override
     public byte[] readAllBytes() throws IOException {
-      byte[] content = new byte[Math.toIntExact(file.getLength() - position)];
-      readFully(position, content);
+      byte[] content = readObject(file.location);
+      if (position > 0) {
+        content = Arrays.copyOfRange(content, (int) position, content.length);
+      }
       position += content.length;
       return content;
     }

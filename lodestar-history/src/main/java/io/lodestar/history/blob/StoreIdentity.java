@@ -25,6 +25,12 @@ public final class StoreIdentity {
   private final BlobStore blobs;
   private final UUID clusterId;
   private final StoreGenerations generations;
+  private final SharedCall<Boolean> verification =
+      new SharedCall<>(
+          () -> {
+            readIdentity();
+            return true;
+          });
   private volatile @Nullable UUID verifiedStoreId;
   private volatile boolean isVerified;
 
@@ -90,8 +96,15 @@ public final class StoreIdentity {
     return isVerified;
   }
 
-  /** Throws unless the store is the cluster's, and current. It normally makes one request. */
+  /**
+   * Throws unless the store is the cluster's, and current. It normally makes one request, which
+   * concurrent callers share.
+   */
   void verifyStore() {
+    verification.getResult();
+  }
+
+  private void readIdentity() {
     if (generations.hasKnownGeneration()) {
       isVerified = true;
       return;

@@ -59,7 +59,7 @@ record VerifiedOutputFile(OutputFile file, BlobStore blobs) implements OutputFil
       if (!closed) {
         closed = true;
         output.close();
-        blobs.checkIdentity();
+        blobs.checkIdentityAfterWrite();
       }
     }
   }

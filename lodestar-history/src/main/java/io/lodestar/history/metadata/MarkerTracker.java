@@ -2,9 +2,13 @@ package io.lodestar.history.metadata;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.blob.SharedCall;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -16,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe and blocking.
  */
 public final class MarkerTracker {
-  private static final int MAX_TABLE_COUNT = 4096;
+  private static final int MAX_TABLE_COUNT = 16_384;
 
   /** Only sizes the first round of probes. */
   private static final long EXPECTED_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -50,6 +54,15 @@ public final class MarkerTracker {
   private final Cache<UUID, Observation> observations =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_TABLE_COUNT).build();
 
+  /** An entry exists while a caller uses it. */
+  private final LoadingCache<UUID, SharedCall<Optional<Marker>>> searches =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(
+              CacheLoader.from(
+                  tableUuid ->
+                      new SharedCall<>(() -> Optional.ofNullable(searchMarker(tableUuid)))));
+
   /**
    * Creates a tracker. A superseded marker exists for at least {@code planLifetime}, so within half
    * that time after a listing, probing forward cannot stop at a collected one.
@@ -60,8 +73,15 @@ public final class MarkerTracker {
     listingIntervalNanos = planLifetime.toNanos() / 2;
   }
 
-  /** Returns the newest marker, or null before the table's first commit. */
+  /**
+   * Returns the newest marker, or null before the table's first commit. Concurrent callers share a
+   * search.
+   */
   public @Nullable Marker findMarker(UUID tableUuid) {
+    return searches.getUnchecked(tableUuid).getResult().orElse(null);
+  }
+
+  private @Nullable Marker searchMarker(UUID tableUuid) {
     TableStore table = store.getTable(tableUuid);
     long now = nanoClock.getAsLong();
     Observation previous = observations.getIfPresent(tableUuid);

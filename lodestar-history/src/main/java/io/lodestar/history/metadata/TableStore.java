@@ -15,12 +15,14 @@ import io.lodestar.history.blob.BlobStore;
 import io.lodestar.parquet.FileOpener;
 import io.lodestar.parquet.FileSlice;
 import io.lodestar.parquet.FileVerifier;
+import io.lodestar.parquet.RangeSource;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,11 @@ public class TableStore {
   public static final String TABLE_DIRECTORY = "tables";
   private static final String FENCE_NAME = "fence";
 
+  private static final int MAX_SMALL_FILE_BYTES = 1 << 20;
+
+  /** Bounds what one search for the newest marker adds to the load of a throttled store. */
+  private static final int MAX_PROBE_COUNT = 15;
+
   private final BlobStore blobs;
   private final Cache<String, CachedObject> cache;
   private final String directory;
@@ -78,6 +85,11 @@ public class TableStore {
   /** Returns this store with an empty cache of its own, which holds up to {@code cacheBytes}. */
   public TableStore withPrivateCache(long cacheBytes) {
     return new HistoryStore(blobs, cacheBytes, damageListener).getTable(tableUuid);
+  }
+
+  /** See {@link BlobStore#deferWriteChecks}. */
+  public TableStore deferWriteChecks() {
+    return new TableStore(blobs.deferWriteChecks(), cache, tableUuid, damageListener);
   }
 
   public BlobStore getBlobStore() {
@@ -131,9 +143,27 @@ public class TableStore {
         first.endOffset());
   }
 
+  /** Uploads {@code file} and reads it back. */
+  public void writeFile(ChangelogFile file, byte[] content) throws IOException {
+    blobs.write(getBlobName(file.name()), content);
+    verifyFile(file);
+  }
+
   /** Reads all of {@code file}, and throws {@code UnreadableFileException} unless it is intact. */
   public void verifyFile(ChangelogFile file) throws IOException {
-    FileVerifier.verifyFile(createOpener(), getFirstSlice(file));
+    FileOpener opener = createOpener();
+    FileVerifier.verifyFile(
+        file.length() > MAX_SMALL_FILE_BYTES
+            ? opener
+            : (location, length) -> {
+              // One request instead of three.
+              byte[] content = new byte[(int) length];
+              try (RangeSource source = opener.open(location, length)) {
+                source.readFully(0, content, 0, content.length);
+              }
+              return RangeSource.wrap(content);
+            },
+        getFirstSlice(file));
   }
 
   /** Returns the keys of {@code lengthsByName} that the store lacks, or has with another length. */
@@ -362,23 +392,22 @@ public class TableStore {
 
   /**
    * Returns the last sequence of the consecutive markers that follow {@code knownSequence}. If
-   * requests overlap, it takes one round of them for up to {@code expectedCount} new markers, or
-   * two.
+   * requests overlap, the first round probes at doubling distances up to {@code expectedCount}, so
+   * that it stays small however long the table was idle.
    */
   public long probeLatestSequence(long knownSequence, long expectedCount) {
-    // One call is the check of the store's identity.
-    int maxProbeCount = Math.max(1, blobs.getMaxConcurrentCalls() - 1);
+    int maxProbeCount = Math.min(MAX_PROBE_COUNT, blobs.getMaxConcurrentCalls());
     long span = maxProbeCount == 1 ? 1 : expectedCount + 1;
     long present = knownSequence;
     long missing = Long.MAX_VALUE;
     while (missing > present + 1) {
       long start = present;
       boolean isBounded = missing != Long.MAX_VALUE;
-      long width = isBounded ? missing - start : span;
-      long probeCount = Math.min(maxProbeCount, isBounded ? width - 1 : width);
       List<Long> probes =
-          LongStream.rangeClosed(1, probeCount)
-              .mapToObj(index -> start + index * width / (isBounded ? probeCount + 1 : probeCount))
+          (isBounded
+                  ? divideDistance(missing - start, maxProbeCount)
+                  : listDoublingDistances(span, maxProbeCount))
+              .mapToObj(distance -> start + distance)
               .toList();
       int lastPresent =
           blobs
@@ -387,9 +416,25 @@ public class TableStore {
               .lastIndexOf(true);
       present = lastPresent < 0 ? present : probes.get(lastPresent);
       missing = lastPresent + 1 < probes.size() ? probes.get(lastPresent + 1) : missing;
-      span = isBounded ? span : Math.max(2 * span, maxProbeCount);
+      span *= isBounded ? 1 : maxProbeCount + 1;
     }
     return present;
+  }
+
+  /** Returns at most {@code maxCount} evenly spaced values between 0 and {@code distance}. */
+  private static LongStream divideDistance(long distance, int maxCount) {
+    long count = Math.min(maxCount, distance - 1);
+    return LongStream.rangeClosed(1, count).map(index -> index * distance / (count + 1));
+  }
+
+  /** Returns the highest {@code maxCount} of 1, 2, 4 and so on, and {@code span}. */
+  private static LongStream listDoublingDistances(long span, int maxCount) {
+    long[] distances =
+        LongStream.concat(
+                LongStream.iterate(1, distance -> distance < span, distance -> 2 * distance),
+                LongStream.of(span))
+            .toArray();
+    return Arrays.stream(distances).skip(Math.max(0, distances.length - maxCount));
   }
 
   /** Returns the head of the newest marker, or null. Unlike a tracker, it notices a purge. */

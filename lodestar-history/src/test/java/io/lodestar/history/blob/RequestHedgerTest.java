@@ -54,17 +54,19 @@ class RequestHedgerTest {
   }
 
   @Test
-  void failedEndpointsAreEachTriedOnce() {
+  void repetitionsOfFailedRequestTryEachEndpointOnce() {
     RequestHedger hedger = createHedger(3, NO_HEDGING, THREAD_PER_TASK);
 
-    assertThatThrownBy(
-            () ->
-                sendRequest(
-                    hedger,
-                    _ -> {
-                      throw new UncheckedIOException(new IOException("refused"));
-                    }))
-        .hasMessageContaining("refused");
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(
+              () ->
+                  sendRequest(
+                      hedger,
+                      _ -> {
+                        throw new UncheckedIOException(new IOException("refused"));
+                      }))
+          .hasMessageContaining("refused");
+    }
     assertThat(attemptedEndpoints).containsExactly(0, 1, 2);
   }
 

@@ -6,6 +6,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,17 @@ class MarkerTrackerTest {
       }
       sequence += count;
     }
+  }
+
+  @Test
+  void searchAfterLongIdleTimeSendsFewProbes() {
+    TableStore remote = new HistoryStore(io.openRemoteStore(Runnable::run), 0).getTable(TABLE);
+    writeMarkers(1, 1);
+    var requestCount = new AtomicInteger();
+    io.setFaultInjector((_, _) -> requestCount.incrementAndGet() < 0);
+
+    assertThat(remote.probeLatestSequence(1, 600)).isEqualTo(1);
+    assertThat(requestCount).hasValue(11);
   }
 
   @Test

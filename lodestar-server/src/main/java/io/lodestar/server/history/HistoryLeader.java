@@ -1,5 +1,6 @@
 package io.lodestar.server.history;
 
+import com.google.common.collect.Lists;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.HealthProblem;
@@ -13,6 +14,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -26,6 +28,9 @@ import java.util.function.Consumer;
 final class HistoryLeader {
   private record TableWork(
       TablePublisher publisher, TableMaintenance maintenance, CollectionCycle collection) {}
+
+  /** Polling more tables at once would hold up the control loop, and with it the heartbeats. */
+  private static final int TABLES_PER_SLICE = 100;
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
@@ -60,6 +65,20 @@ final class HistoryLeader {
       throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
     }
     return getWork(table.info()).publisher();
+  }
+
+  TieringRpcs.PolledOffsets pollTieredOffsets(TieringRpcs.PollTieredOffsets request) {
+    Map<Integer, TieringRpcs.TieredOffsets> offsetsByTable = new TreeMap<>();
+    for (TieringRpcs.OffsetQuery query : request.tables()) {
+      TableMetadata table = context.getController().getMetadata().tables().get(query.tableId());
+      if (table != null && table.info().uuid().equals(query.tableUuid())) {
+        getWork(table.info())
+            .publisher()
+            .findTieredOffsets(query)
+            .ifPresent(offsets -> offsetsByTable.put(query.tableId(), offsets));
+      }
+    }
+    return new TieringRpcs.PolledOffsets(offsetsByTable);
   }
 
   /** Purges a dropped table, or cancels a restore whose table does not exist yet. */
@@ -130,20 +149,38 @@ final class HistoryLeader {
     timer = context.getLoop().schedule(context.getService().getTickNanos(), this::tick);
     ClusterMetadata metadata = context.getController().getMetadata();
     tables.keySet().retainAll(metadata.tables().keySet());
-    for (TableMetadata table : metadata.tables().values()) {
-      TableWork work = getWork(table.info());
-      work.publisher().setTable(table.info());
-      // Maintenance comes first, so that the publisher commits its updates in the same tick.
-      work.collection().poll();
-      work.maintenance().poll();
-      work.publisher().poll();
+    List<List<Integer>> slices =
+        Lists.partition(List.copyOf(metadata.tables().keySet()), TABLES_PER_SLICE);
+    for (int index = 0; index < slices.size(); index++) {
+      List<Integer> slice = slices.get(index);
+      if (index == 0) {
+        pollTables(slice);
+      } else {
+        long delayNanos = context.getService().getTickNanos() * index / slices.size();
+        context.getLoop().schedule(delayNanos, () -> pollTables(slice));
+      }
     }
     dropRetention.poll(restorer::mayReadTable);
     pins.poll();
     purger.poll();
     dispatcher.poll();
-    if (!tables.isEmpty() || restorer.isRestoring()) {
+    if (!metadata.tables().isEmpty() || restorer.isRestoring()) {
       handover.poll();
+    }
+  }
+
+  private void pollTables(List<Integer> tableIds) {
+    for (int tableId : tableIds) {
+      TableMetadata table =
+          context.isClosed() ? null : context.getController().getMetadata().tables().get(tableId);
+      if (table != null) {
+        TableWork work = getWork(table.info());
+        work.publisher().setTable(table.info());
+        // Maintenance comes first, so that the publisher commits its updates in the same tick.
+        work.collection().poll();
+        work.maintenance().poll();
+        work.publisher().poll();
+      }
     }
   }
 

@@ -90,6 +90,9 @@ final class HistoryModule implements ControllerModule {
         TieringRpcs.GET_TIERED_OFFSETS,
         (request, _) -> getPublisher(request.tableId()).getTieredOffsets(request));
     context.registerLeaderRpc(
+        TieringRpcs.POLL_TIERED_OFFSETS,
+        (request, _) -> CompletableFuture.completedFuture(getLeader().pollTieredOffsets(request)));
+    context.registerLeaderRpc(
         AdminRpcs.LIST_DROPPED_TABLES,
         (_, call) -> getLeader().getDropRetention().listTables(call.caller()));
     context.registerLeaderRpc(

@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryService {
   private static final int READ_THREAD_COUNT = 8;
-  private static final int OFFER_THREAD_COUNT = 8;
-  private static final int COMMIT_THREAD_COUNT = 4;
+  private static final int OFFER_THREAD_COUNT = 32;
+
+  /** They mostly wait for the store. {@link CommitScheduler} bounds their CPU time. */
+  private static final int COMMIT_THREAD_COUNT = 64;
+
   private static final int MAX_ACTIVE_READ_COUNT = 1024;
   private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -86,6 +89,9 @@ public final class HistoryService {
         .register(
             ControllerHandover.PROBE_STORE,
             (request, _) -> storeProbe.checkUsableByController(request));
+    var commitWorker = new CommitWorker(this);
+    node.rpcServer()
+        .register(CommitWorker.WRITE_COMMIT, (request, _) -> commitWorker.writeCommit(request));
     worker = new TaskWorker(node, reader, storeProbe);
     node.rpcServer()
         .register(

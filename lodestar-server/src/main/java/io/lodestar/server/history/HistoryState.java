@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The history part of the controller's replicated state. Deterministic, and free of I/O. */
@@ -39,6 +40,7 @@ final class HistoryState {
 
   private final PurgeState purges = new PurgeState();
   private final RestoreState restores = new RestoreState();
+  private long acceptedBytes;
   private @Nullable UUID storeId;
   private @Nullable StoreGeneration generation;
 
@@ -59,6 +61,11 @@ final class HistoryState {
       throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
     }
     return table;
+  }
+
+  /** Returns the sum of {@link TableHistory#getAcceptedBytes} over all tables. */
+  long getAcceptedBytes() {
+    return acceptedBytes;
   }
 
   PurgeState getPurges() {
@@ -84,11 +91,13 @@ final class HistoryState {
           storeId = Objects.requireNonNullElse(storeId, choose.storeId());
       case HistoryCommand.AdvanceGeneration advance -> generation = advance.generation();
       case HistoryCommand.AcceptFile accept ->
-          getTable(accept.tableId()).acceptFile(accept.file(), accept.epochs());
-      case HistoryCommand.Publish publish -> getTable(publish.tableId()).publish(publish);
+          changeAcceptedFiles(
+              accept.tableId(), table -> table.acceptFile(accept.file(), accept.epochs()));
+      case HistoryCommand.Publish publish ->
+          changeAcceptedFiles(publish.tableId(), table -> table.publish(publish));
       case HistoryCommand.PublishExpiry expiry -> applyCommand(expiry.publish());
       case HistoryCommand.AdoptMarker adopt ->
-          getTable(adopt.tableId()).adoptMarker(adopt.marker());
+          changeAcceptedFiles(adopt.tableId(), table -> table.adoptMarker(adopt.marker()));
       case HistoryCommand.RaiseFence raise -> getTable(raise.tableId()).raiseFence(raise.fence());
       case HistoryCommand.AdvanceCollection advance ->
           getTable(advance.tableId()).setCollection(advance.progress());
@@ -190,6 +199,13 @@ final class HistoryState {
     return droppedTables.containsKey(tableUuid) || purges.getRequests().containsKey(tableUuid);
   }
 
+  private void changeAcceptedFiles(int tableId, Consumer<TableHistory> change) {
+    TableHistory table = getTable(tableId);
+    long previousBytes = table.getAcceptedBytes();
+    change.accept(table);
+    acceptedBytes += table.getAcceptedBytes() - previousBytes;
+  }
+
   private void purgeRestore(UUID tableUuid) {
     PendingRestore restore = restores.abort(tableUuid);
     if (restore != null) {
@@ -248,6 +264,7 @@ final class HistoryState {
    */
   private void recordRemoval(
       TableMetadata table, @Nullable TableHistory history, boolean skippedVersions) {
+    acceptedBytes -= history == null ? 0 : history.getAcceptedBytes();
     TableInfo info = table.info();
     TableDrop drop = table.drop();
     if ((drop == null || !drop.fenced()) ? skippedVersions : !drop.purge()) {
@@ -292,6 +309,7 @@ final class HistoryState {
     generation = snapshot.generation();
     tables.clear();
     snapshot.tables().forEach((id, table) -> tables.put(id, new TableHistory(table)));
+    acceptedBytes = tables.values().stream().mapToLong(TableHistory::getAcceptedBytes).sum();
     retainedTables.clear();
     if (snapshot.retainedTables() != null) {
       retainedTables.putAll(snapshot.retainedTables());

@@ -32,11 +32,19 @@ import org.jspecify.annotations.Nullable;
 final class LeaderContext {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** Part of P4's five minutes. */
+  private static final int COMMIT_CYCLE_SECONDS = 60;
+
+  private static final int RECOVERY_CYCLE_SECONDS = 600;
+
   private final HistoryService service;
   private final ControllerContext controller;
   private final HistoryState state;
   private final StoreClaimer claimer;
   private final GenerationAdvancer generations;
+  private final CommitScheduler commitScheduler;
+  private final CommitScheduler recoveryScheduler;
+  private final CommitDistributor distributor = new CommitDistributor(this);
   private boolean closed;
 
   LeaderContext(HistoryService service, ControllerContext controller, HistoryState state) {
@@ -45,6 +53,21 @@ final class LeaderContext {
     this.state = state;
     claimer = new StoreClaimer(this, service.getUncheckedBlobStore());
     generations = new GenerationAdvancer(this, service.getReader().getStore().getBlobStore());
+    commitScheduler = new CommitScheduler(this, COMMIT_CYCLE_SECONDS);
+    recoveryScheduler = new CommitScheduler(this, RECOVERY_CYCLE_SECONDS);
+  }
+
+  CommitScheduler getCommitScheduler() {
+    return commitScheduler;
+  }
+
+  /** Paces the first reads of the tables for which nothing waits. */
+  CommitScheduler getRecoveryScheduler() {
+    return recoveryScheduler;
+  }
+
+  CommitDistributor getDistributor() {
+    return distributor;
   }
 
   GenerationAdvancer getGenerations() {
@@ -172,7 +195,7 @@ final class LeaderContext {
 
   private Commit.Context createCommitContext(TableStore store, TableInfo table) {
     return new Commit.Context(
-        store,
+        store.deferWriteChecks(),
         getOptions().baseMinChanges(),
         table,
         getTimeMicros(),

@@ -1,4 +1,8 @@
 package io.lodestar.server.history;
 
-/** The changelog files and bases that a node's maintenance tasks have written since its start. */
-public record MaintenanceTotals(long compactedFileCount, long baseCount) {}
+import io.lodestar.history.blob.RequestCount;
+import java.util.List;
+
+/** What a node's maintenance tasks have written since its start, and all its blob requests. */
+public record MaintenanceTotals(
+    long compactedFileCount, long baseCount, List<RequestCount> blobRequests) {}

@@ -49,6 +49,9 @@ final class MetadataRepairer {
   /** A minute with the default tiering interval. */
   static final int MARKER_CHECK_TICK_COUNT = 12;
 
+  /** With more tables than this rate covers, each marker is read less often. */
+  private static final int MAX_MARKER_CHECKS_PER_TICK = 25;
+
   private final LeaderContext context;
   private final TablePublisher publisher;
   private final TableStore store;
@@ -132,8 +135,14 @@ final class MetadataRepairer {
   private void pollMarker(long sequence) {
     idleTickCount = sequence == polledSequence ? idleTickCount + 1 : 0;
     polledSequence = sequence;
-    if (idleTickCount >= MARKER_CHECK_TICK_COUNT && sequence > 0 && !isReadingMarker) {
-      idleTickCount = 0;
+    int tableCount = context.getController().getMetadata().tables().size();
+    int tickCount = Math.max(MARKER_CHECK_TICK_COUNT, tableCount / MAX_MARKER_CHECKS_PER_TICK);
+    // The table's id spreads the checks of tables that became idle together, as after an election.
+    int phase = publisher.getTable().id() % (tickCount - MARKER_CHECK_TICK_COUNT + 1);
+    if (idleTickCount >= MARKER_CHECK_TICK_COUNT
+        && (idleTickCount - MARKER_CHECK_TICK_COUNT) % tickCount == phase
+        && sequence > 0
+        && !isReadingMarker) {
       isReadingMarker = true;
       // The store reports a failure that shows damage.
       context

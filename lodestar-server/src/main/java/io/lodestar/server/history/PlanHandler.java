@@ -14,6 +14,7 @@ import io.lodestar.core.rpc.RpcContext;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.plan.Planner;
@@ -131,8 +132,17 @@ final class PlanHandler {
       Predicate<Head> acceptsRecentHead,
       Function<RangeIndex, R> reading) {
     TableInfo table = resolveTable(reference, context);
+    EventLoop loop = service.getNode().controlLoop();
+    long arrivalNanos = loop.getNanoTime();
     return service.readBlobStore(
-        () -> reading.apply(service.getReader().openRecentIndex(table, acceptsRecentHead)));
+        () -> {
+          // Its caller has given up, and may have sent the same request again.
+          if (loop.getNanoTime() - arrivalNanos >= context.timeoutNanos()) {
+            throw new RpcException(
+                RpcError.UNAVAILABLE, "the request timed out behind other reads of the blob store");
+          }
+          return reading.apply(service.getReader().openRecentIndex(table, acceptsRecentHead));
+        });
   }
 
   private TableInfo resolveTable(TableReference reference, RpcContext context) {

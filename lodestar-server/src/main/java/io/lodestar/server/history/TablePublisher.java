@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,9 @@ import org.slf4j.LoggerFactory;
 final class TablePublisher {
   private static final Logger LOG = LoggerFactory.getLogger(TablePublisher.class);
 
+  /** Accepted files of this size hold enough WAL that their commit does not wait for its turn. */
+  private static final long MIN_URGENT_BYTES = 256 << 10;
+
   private record QueuedUpdate(HistoryUpdate update, CompletableFuture<Empty> result) {}
 
   private final LeaderContext context;
@@ -55,6 +59,7 @@ final class TablePublisher {
   private final Backoff backoff;
   private final ArrayDeque<QueuedUpdate> queue = new ArrayDeque<>();
   private final EpochRecorder epochs = new EpochRecorder();
+  private final CommitScheduler.Step scheduledStep = this::startStep;
   private TableInfo table;
 
   /** The newest commit that has a marker, or null until the first recovery. */
@@ -67,6 +72,9 @@ final class TablePublisher {
 
   /** A backup may keep the damaged marker with this sequence, so it needs a successor. */
   private volatile long damagedSequence;
+
+  /** Whether a node lacks offsets of the published commit, whose marker may be unwritten. */
+  private boolean isRecoveryAwaited;
 
   private boolean needsRelocation;
   private boolean isHeadLost;
@@ -148,31 +156,83 @@ final class TablePublisher {
     return repair.result();
   }
 
-  /** Commits the accepted files and then the queued updates, unless a commit is in progress. */
+  /**
+   * Commits the accepted files and then the queued updates, now or in the table's turn, unless a
+   * commit is in progress.
+   */
   void poll() {
-    if (busy || backoff.isWaiting()) {
+    if (findStep() == null) {
       return;
     }
+    if (isUrgent()) {
+      startStep();
+    } else if (marked == null
+        && !isRecoveryAwaited
+        && state.getAcceptedFiles().isEmpty()
+        && state.getPublished().sequence() > 0) {
+      context.getRecoveryScheduler().submitStep(scheduledStep);
+    } else {
+      context.getCommitScheduler().submitStep(scheduledStep);
+    }
+  }
+
+  /** Returns whether a drop, a change of the definition or the deletion of much WAL is waiting. */
+  private boolean isUrgent() {
+    return context.getController().getMetadata().isTableDropped(table.id())
+        || (marked != null && !marked.head().table().equals(table))
+        || state.getAcceptedFiles().stream().mapToLong(ChangelogFile::length).sum()
+            >= MIN_URGENT_BYTES;
+  }
+
+  /** Starts the next step, if there is one. */
+  @CanIgnoreReturnValue
+  private CompletableFuture<?> startStep() {
+    Supplier<CompletableFuture<?>> step = findStep();
+    if (step == null) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    CompletableFuture<?> result = step.get();
+    busy = true;
+    return result.whenComplete(
+        (_, failure) -> {
+          busy = false;
+          if (!context.isClosed()) {
+            backoff.recordOutcome(failure);
+          }
+        });
+  }
+
+  private @Nullable Supplier<CompletableFuture<?>> findStep() {
+    // The table may have left the metadata while it waited for its turn.
+    if (busy
+        || backoff.isWaiting()
+        || context.getController().getMetadata().isTableRemoved(table.id())) {
+      return null;
+    }
     Commit parent = findMarkedCommit();
-    HistoryUpdate epochUpdate = parent == null ? null : epochs.findUpdate(parent.head(), state);
     if (parent == null) {
-      runStep(recover());
-    } else if (needsRelocation) {
+      return this::recover;
+    }
+    if (needsRelocation) {
       // Any other commit could record the new location, and so hide the old manifests.
-      runStep(relocateIceberg());
-    } else if (repair != null) {
-      runStep(commitRepair(repair));
-    } else if (epochUpdate != null) {
-      runStep(commitUpdate(epochUpdate, 0, Long.MAX_VALUE));
-    } else if (!state.getAcceptedFiles().isEmpty()
+      return this::relocateIceberg;
+    }
+    QueuedUpdate nextRepair = repair;
+    if (nextRepair != null) {
+      return () -> commitRepair(nextRepair);
+    }
+    HistoryUpdate epochUpdate = epochs.findUpdate(parent.head(), state);
+    if (epochUpdate != null) {
+      return () -> commitUpdate(epochUpdate, 0, Long.MAX_VALUE);
+    }
+    if (!state.getAcceptedFiles().isEmpty()
         || parent.head().sequence() == 0
         || parent.head().sequence() == damagedSequence
         || (parent.head().needsIcebergUpgrade() && !hasLostObjects())
         || !parent.head().table().equals(table)) {
-      runStep(commitAcceptedFiles().thenCompose(_ -> commitQueuedUpdates(queue.size())));
-    } else if (!queue.isEmpty()) {
-      runStep(commitQueuedUpdates(queue.size()));
+      return () -> commitAcceptedFiles().thenCompose(_ -> commitQueuedUpdates(queue.size()));
     }
+    return queue.isEmpty() ? null : () -> commitQueuedUpdates(queue.size());
   }
 
   CompletableFuture<TieringRpcs.FileTerms> beginFile(TieringRpcs.BeginFile request) {
@@ -201,10 +261,7 @@ final class TablePublisher {
 
   private void checkCapacity() {
     state.checkCapacity();
-    state.checkTotalCapacity(
-        context.getController().getMetadata().tables().keySet().stream()
-            .mapToLong(tableId -> context.getState().getTable(tableId).getAcceptedBytes())
-            .sum());
+    state.checkTotalCapacity(context.getState().getAcceptedBytes());
   }
 
   CompletableFuture<HistoryFence.HistoryEnd> fenceBucket(TieringRpcs.FenceBucket request) {
@@ -218,11 +275,12 @@ final class TablePublisher {
             _ -> {
               Frontier tiered = marked == null ? null : marked.head().tiered();
               if (tiered == null || tiered.offsets()[bucket] != state.getAcceptedOffset(bucket)) {
+                startStep();
                 throw new RpcException(
                     RpcError.UNAVAILABLE, "bucket " + bucket + " has unpublished ranges");
               }
               if (!epochs.requestEpoch(requireNonNull(marked).head(), request)) {
-                poll();
+                startStep();
                 throw new RpcException(RpcError.UNAVAILABLE, request + " awaits its commit marker");
               }
               EpochHistory recorded = requireNonNull(marked).head().listEpochs();
@@ -241,10 +299,27 @@ final class TablePublisher {
   CompletableFuture<TieringRpcs.TieredOffsets> getTieredOffsets(
       TieringRpcs.GetTieredOffsets request) {
     return getMarkedHead(request.tableUuid())
-        .thenApply(
-            head ->
-                TieringRpcs.TieredOffsets.of(
-                    head, Arrays.stream(request.buckets()).map(state::checkBucket).toArray()));
+        .thenApply(head -> selectOffsets(head, request.buckets()));
+  }
+
+  /** Like {@link #getTieredOffsets}, but empty before the recovery. */
+  Optional<TieringRpcs.TieredOffsets> findTieredOffsets(TieringRpcs.OffsetQuery query) {
+    if (marked != null) {
+      return Optional.of(selectOffsets(marked.head(), query.buckets()));
+    }
+    long[] published = state.getPublished().tieredOffsets();
+    isRecoveryAwaited |=
+        query.knownCount()
+            < Arrays.stream(query.buckets())
+                .mapToLong(bucket -> published[state.checkBucket(bucket)])
+                .sum();
+    poll();
+    return Optional.empty();
+  }
+
+  private TieringRpcs.TieredOffsets selectOffsets(Head head, int[] buckets) {
+    return TieringRpcs.TieredOffsets.of(
+        head, Arrays.stream(buckets).map(state::checkBucket).toArray());
   }
 
   /** Like {@link #findLastMarkedHead}, for a call that names {@code tableUuid}. */
@@ -260,7 +335,7 @@ final class TablePublisher {
     if (marked != null) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
-    poll();
+    startStep();
     return CompletableFuture.failedFuture(
         new RpcException(
             RpcError.UNAVAILABLE,
@@ -315,17 +390,6 @@ final class TablePublisher {
                 next.result().completeExceptionally(failure);
               }
             });
-  }
-
-  private void runStep(CompletableFuture<?> step) {
-    busy = true;
-    step.whenComplete(
-        (_, failure) -> {
-          busy = false;
-          if (!context.isClosed()) {
-            backoff.recordOutcome(failure);
-          }
-        });
   }
 
   /** Loads the published head and writes its marker, or adopts a marker that is ahead. */
@@ -509,14 +573,9 @@ final class TablePublisher {
 
   private CompletableFuture<Empty> commitUpdate(
       HistoryUpdate update, int fileCount, long minStamp) {
-    Commit parent = requireNonNull(marked);
     return context
-        .runBlocking(
-            () -> {
-              CommitVerifier.verifyParent(store, parent);
-              return Empty.INSTANCE;
-            })
-        .thenCompose(_ -> context.writeCommit(store, table, parent.head(), update))
+        .getDistributor()
+        .writeSuccessor(store, table, requireNonNull(marked), update)
         .thenCompose(
             commit -> {
               var publish =

@@ -128,7 +128,10 @@ final class TaskWorker {
   }
 
   MaintenanceTotals getTotals() {
-    return new MaintenanceTotals(compactedFileCount.sum(), baseCount.sum());
+    return new MaintenanceTotals(
+        compactedFileCount.sum(),
+        baseCount.sum(),
+        reader.getStore().getBlobStore().listRequestCounts());
   }
 
   private MaintenanceTask.Result runBlocking(MaintenanceTask task, long seed) {

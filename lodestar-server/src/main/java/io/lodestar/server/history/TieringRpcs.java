@@ -11,6 +11,7 @@ import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.TieredEnd;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,17 @@ public final class TieringRpcs {
     }
   }
 
+  /**
+   * {@code knownCount} is the sum of the tiered offsets that the caller has for {@code buckets}.
+   */
+  public record OffsetQuery(int tableId, UUID tableUuid, int[] buckets, long knownCount) {}
+
+  /** Asks for the offsets of many tables. */
+  public record PollTieredOffsets(List<OffsetQuery> tables) {}
+
+  /** By table id. It omits the tables whose history the controller has not read, or has dropped. */
+  public record PolledOffsets(Map<Integer, TieredOffsets> offsetsByTable) {}
+
   /** Asks a node to tier a table without waiting for the tiering interval. */
   public record StartRound(int tableId) {}
 
@@ -78,10 +90,17 @@ public final class TieringRpcs {
       RpcMethod.of(
           "history.fenceBucket", FenceBucket.class, HistoryFence.HistoryEnd.class, Permission.NODE);
 
-  /** Release 0.1.0 lacks this method. Its answer is also in the marker, for all buckets. */
+  /** Has the controller read the history at once, if it has not yet. */
   public static final RpcMethod<GetTieredOffsets, TieredOffsets> GET_TIERED_OFFSETS =
       RpcMethod.of(
           "history.getTieredOffsets", GetTieredOffsets.class, TieredOffsets.class, Permission.NODE);
+
+  public static final RpcMethod<PollTieredOffsets, PolledOffsets> POLL_TIERED_OFFSETS =
+      RpcMethod.of(
+          "history.pollTieredOffsets",
+          PollTieredOffsets.class,
+          PolledOffsets.class,
+          Permission.NODE);
 
   private TieringRpcs() {}
 }

@@ -11,6 +11,7 @@ import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.trace.RequestStage;
+import io.lodestar.history.blob.RequestCount;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.history.MaintenanceTotals;
@@ -161,6 +162,23 @@ final class NodeMetrics {
         "Changelog files written by compaction on this node.",
         totals.compactedFileCount());
     addCounter("history_bases", "Bases written on this node.", totals.baseCount());
+    addBlobRequests(totals.blobRequests());
+  }
+
+  private void addBlobRequests(List<RequestCount> counts) {
+    var counter =
+        CounterSnapshot.builder()
+            .name(PREFIX + "blob_requests")
+            .help("Requests of this node to its S3 service, with each repetition.");
+    for (RequestCount series : counts) {
+      String outcome = series.outcome().name().toLowerCase(Locale.ROOT);
+      counter.dataPoint(
+          CounterDataPointSnapshot.builder()
+              .value((double) series.count())
+              .labels(Labels.of("operation", series.operation(), "outcome", outcome))
+              .build());
+    }
+    metrics.metricSnapshot(counter.build());
   }
 
   void addClockMetrics(ClusterClock clock) {

@@ -10,6 +10,7 @@ import io.lodestar.core.schema.Schema;
  *
  * @param schema decodes all of them
  * @param epoch the bucket epoch to which they belong
+ * @param isInherited whether some precede this replica's leadership, and so may have missed a round
  */
 record Backlog(
     ShardTiering shard,
@@ -19,7 +20,8 @@ record Backlog(
     long endOffset,
     long estimatedBytes,
     UnreliableTimes unreliableTimes,
-    TermLog terms) {
+    TermLog terms,
+    boolean isInherited) {
   int getBucket() {
     return GroupIds.getBucket(groupId);
   }

@@ -43,12 +43,17 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
    * @param untieredTableIds the tables whose replicas await a marker
    * @param reopenedTableIds those of them that await their first read of history
    * @param groupIds all replicas, leaders and followers
+   * @param tieredOffsets in the order of {@code groupIds}
    */
   record BacklogReport(
       List<Backlog> backlogs,
       Set<Integer> untieredTableIds,
       Set<Integer> reopenedTableIds,
-      long[] groupIds) {}
+      long[] groupIds,
+      long[] tieredOffsets) {}
+
+  /** The offsets of a commit marker, in the order of {@code buckets}. */
+  record TableOffsets(TableInfo table, int[] buckets, TieringRpcs.TieredOffsets offsets) {}
 
   private final EventLoop loop;
   private final ControllerClient controller;
@@ -59,6 +64,9 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   /** What the controller last reported. It only decides when to write a file, never from where. */
   private final Long2LongOpenHashMap acceptedOffsets = new Long2LongOpenHashMap();
+
+  /** The end offset at the last change of leadership. */
+  private final Long2LongOpenHashMap inheritedEndOffsets = new Long2LongOpenHashMap();
 
   private final Long2ObjectOpenHashMap<Delegation> delegations = new Long2ObjectOpenHashMap<>();
 
@@ -107,6 +115,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   public void onLeadershipChange(Changelog changelog) {
     buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
+    inheritedEndOffsets.put(changelog.getGroupId(), changelog.getEndOffset());
     if (changelog.isLeader() && changelog.getHistoryGuard().awaitsFirstReadForCopiedLog()) {
       requestTieredEnd(changelog);
     }
@@ -116,6 +125,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   public void onClose(Changelog changelog) {
     changelogs.remove(changelog.getGroupId());
     delegations.remove(changelog.getGroupId());
+    inheritedEndOffsets.remove(changelog.getGroupId());
     buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
   }
@@ -157,7 +167,8 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
             TieringRpcs.GET_TIERED_OFFSETS,
             new TieringRpcs.GetTieredOffsets(table.id(), table.uuid(), buckets),
             TIERED_END_TIMEOUT_NANOS)
-        .thenAccept(offsets -> advanceTieredOffsets(table, buckets, offsets));
+        .thenAccept(
+            offsets -> advanceTieredOffsets(List.of(new TableOffsets(table, buckets, offsets))));
   }
 
   /** Calls {@code callback} on the shard's loop. */
@@ -223,33 +234,44 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         });
   }
 
-  /** Passes the offsets of a commit marker to the table's replicas, leaders and followers. */
-  void advanceTieredOffsets(TableInfo table, int[] buckets, TieringRpcs.TieredOffsets offsets) {
-    notifyGuards(table, buckets, (guard, index) -> guard.reportHistory(offsets.getEnd(index)));
+  /** Passes the offsets of commit markers to the tables' replicas, leaders and followers. */
+  void advanceTieredOffsets(List<TableOffsets> answers) {
+    loop.execute(
+        () -> {
+          for (TableOffsets answer : answers) {
+            notifyGuards(
+                answer.table(),
+                answer.buckets(),
+                (guard, index) -> guard.reportHistory(answer.offsets().getEnd(index)));
+          }
+        });
   }
 
   void reportReadFailure(TableInfo table, int[] buckets) {
-    notifyGuards(table, buckets, (guard, _) -> guard.reportReadFailure());
+    loop.execute(() -> notifyGuards(table, buckets, (guard, _) -> guard.reportReadFailure()));
   }
 
   /** Calls {@code action} with each local replica's guard and its index in {@code buckets}. */
   private void notifyGuards(TableInfo table, int[] buckets, ObjIntConsumer<HistoryGuard> action) {
-    loop.execute(
-        () -> {
-          for (int index = 0; index < buckets.length; index++) {
-            Changelog changelog = changelogs.get(table.getGroupId(buckets[index]));
-            if (changelog != null) {
-              action.accept(changelog.getHistoryGuard(), index);
-            }
-          }
-        });
+    for (int index = 0; index < buckets.length; index++) {
+      Changelog changelog = changelogs.get(table.getGroupId(buckets[index]));
+      if (changelog != null) {
+        action.accept(changelog.getHistoryGuard(), index);
+      }
+    }
   }
 
   private BacklogReport createReport() {
     var report =
         new BacklogReport(
-            new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), changelogs.keySet().toLongArray());
+            new ArrayList<>(),
+            new TreeSet<>(),
+            new TreeSet<>(),
+            changelogs.keySet().toLongArray(),
+            new long[changelogs.size()]);
+    int index = 0;
     for (Changelog changelog : changelogs.values()) {
+      report.tieredOffsets()[index++] = changelog.getTieredOffset();
       long endOffset = changelog.getEndOffset();
       HistoryGuard guard = changelog.getHistoryGuard();
       if (guard.awaitsFirstRead()) {
@@ -299,6 +321,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         endOffset,
         byteCount,
         changelog.getUnreliableTimes(),
-        changelog.getTerms().selectPublished(endOffset));
+        changelog.getTerms().selectPublished(endOffset),
+        !changelog.isLeader() || startOffset < inheritedEndOffsets.get(groupId));
   }
 }

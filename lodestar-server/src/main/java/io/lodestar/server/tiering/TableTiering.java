@@ -10,8 +10,10 @@ import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Backoff;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.TieringRpcs;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,16 +21,27 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The tiering rounds of one table on one node. Runs on the control loop. */
 final class TableTiering {
+  enum Urgency {
+    NOT_DUE,
+    /** The round may wait for those of other tables. */
+    DUE,
+    URGENT
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(TableTiering.class);
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The first round of a node is this much earlier than that of the node with the id before it. */
   private static final long ROUND_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** The uncompressed size at which a file in memory ends, so that it fits a relayed request. */
+  private static final long MAX_BUFFERED_FILE_BYTES = 2 << 20;
 
   private final TieringContext context;
   private final HistoryService history;
@@ -36,9 +49,10 @@ final class TableTiering {
   private final TableInfo table;
   private final Function<List<Backlog>, Optional<UploadRelay>> relayFinder;
   private final Backoff roundBackoff;
-  private final TieredOffsetPoller offsetPoller;
   private long roundStartNanos;
 
+  private @Nullable Long backlogAtNanos;
+  private long coveredAtNanos;
   private long pendingBytes;
   private boolean inRound;
   private boolean lastRoundFailed;
@@ -47,7 +61,6 @@ final class TableTiering {
   TableTiering(
       TieringContext context,
       HistoryService history,
-      List<ShardTiering> shards,
       TableInfo table,
       Function<List<Backlog>, Optional<UploadRelay>> relayFinder) {
     this.relayFinder = relayFinder;
@@ -58,40 +71,50 @@ final class TableTiering {
     roundBackoff =
         new Backoff(
             context.loop(), "Tiering of table '" + table.name() + "'", history.getTickNanos());
-    offsetPoller = new TieredOffsetPoller(context, history, shards, table);
     long nowNanos = context.loop().getNanoTime();
+    coveredAtNanos = nowNanos - history.getTickNanos();
     // All nodes get their first changes together, and would offer all their files together.
     roundStartNanos =
         nowNanos - (context.nodeId() - 1) * ROUND_SPACING_NANOS % context.intervalNanos();
   }
 
   /** Called periodically while a local replica has changes above its tiered offset. */
-  void poll(List<Backlog> backlogs, List<Integer> localBuckets) {
-    offsetPoller.poll(localBuckets);
-    long now = context.loop().getNanoTime();
-    long byteCount = backlogs.stream().mapToLong(Backlog::estimatedBytes).sum();
-    pendingBytes = byteCount;
-    boolean due =
-        lastRoundFailed
-            || isRoundRequested
-            || byteCount >= context.fileBytes()
-            || now - roundStartNanos >= context.intervalNanos();
-    if (due && !inRound && !backlogs.isEmpty() && !roundBackoff.isWaiting()) {
-      roundStartNanos = now;
-      isRoundRequested = false;
-      startRound(backlogs, byteCount);
+  Urgency poll(List<Backlog> backlogs) {
+    pendingBytes = countBytes(backlogs);
+    if (!backlogs.isEmpty()) {
+      backlogAtNanos = context.loop().getNanoTime();
     }
+    if (inRound || backlogs.isEmpty() || roundBackoff.isWaiting()) {
+      return Urgency.NOT_DUE;
+    }
+    if (isRoundRequested || pendingBytes >= context.fileBytes()) {
+      return Urgency.URGENT;
+    }
+    if (!lastRoundFailed && getRoundAgeNanos() < context.intervalNanos()) {
+      return Urgency.NOT_DUE;
+    }
+    return context.isSmallRound(pendingBytes) ? Urgency.DUE : Urgency.URGENT;
   }
 
-  /** See {@link TieredOffsetPoller#readHead}. */
-  void readHead(List<Integer> localBuckets) {
-    offsetPoller.readHead(localBuckets);
+  /** Called while no local replica has changes above its tiered offset. */
+  void recordFullyTiered() {
+    coveredAtNanos = context.loop().getNanoTime();
+  }
+
+  /** Returns an upper bound of the age of the changes in {@code backlogs} that no round wrote. */
+  long getWaitedNanos(List<Backlog> backlogs) {
+    return lastRoundFailed || backlogs.stream().anyMatch(Backlog::isInherited)
+        ? Long.MAX_VALUE
+        : context.loop().getNanoTime() - coveredAtNanos;
+  }
+
+  private long getRoundAgeNanos() {
+    return context.loop().getNanoTime() - roundStartNanos;
   }
 
   /** Returns whether the last round failed, or the current one has taken more than an interval. */
   boolean isStalled() {
-    return lastRoundFailed
-        || (inRound && context.loop().getNanoTime() - roundStartNanos > context.intervalNanos());
+    return lastRoundFailed || (inRound && getRoundAgeNanos() > context.intervalNanos());
   }
 
   /**
@@ -99,7 +122,7 @@ final class TableTiering {
    * next file's changes, and reaches 1 when the next round is due.
    */
   double getBacklog() {
-    long roundNanos = inRound ? context.loop().getNanoTime() - roundStartNanos : 0;
+    long roundNanos = inRound ? getRoundAgeNanos() : 0;
     double progress =
         Math.max(
             (double) roundNanos / (double) context.intervalNanos(),
@@ -107,17 +130,35 @@ final class TableTiering {
     return (4 * progress - 1) / 3;
   }
 
-  /** Makes the next {@link #poll} start a round. */
+  /** Makes the next round urgent. */
   void requestRound() {
     isRoundRequested = true;
   }
 
-  /** Writes one file, or several in parallel if the node has fallen behind. */
-  private void startRound(List<Backlog> backlogs, long byteCount) {
+  /** Returns whether this node has had changes of the table to write in the last {@code nanos}. */
+  boolean isActive(long nanos) {
+    return backlogAtNanos != null && context.loop().getNanoTime() - backlogAtNanos < nanos;
+  }
+
+  /** Counts as started at once, and sends its first request after {@code delayNanos}. */
+  void startRound(List<Backlog> backlogs, long delayNanos) {
+    roundStartNanos = context.loop().getNanoTime();
+    coveredAtNanos = roundStartNanos;
+    isRoundRequested = false;
     inRound = true;
+    if (delayNanos == 0) {
+      writeRound(backlogs);
+    } else {
+      context.loop().schedule(delayNanos, () -> writeRound(backlogs));
+    }
+  }
+
+  /** Writes one file, or several in parallel if the node has fallen behind. */
+  private void writeRound(List<Backlog> backlogs) {
     backlogs.sort(Comparator.comparingInt(Backlog::getBucket));
     int partCount =
-        Math.clamp(byteCount / context.fileBytes(), 1, context.jobs().getMaxActiveCount());
+        Math.clamp(
+            countBytes(backlogs) / context.fileBytes(), 1, context.jobs().getMaxActiveCount());
     CompletableFuture<?>[] parts =
         Lists.partition(backlogs, Math.ceilDiv(backlogs.size(), partCount)).stream()
             .map(this::writeFiles)
@@ -135,22 +176,26 @@ final class TableTiering {
     if (backlogs.isEmpty()) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
-    return context.jobs().submitJob(() -> writeFile(backlogs)).thenCompose(this::writeFiles);
+    boolean isBuffered =
+        context.isSmallRound(countBytes(backlogs)) || relayFinder.apply(backlogs).isPresent();
+    return (isBuffered ? context.bufferedJobs() : context.jobs())
+        .submitJob(() -> writeFile(backlogs, isBuffered))
+        .thenCompose(this::writeFiles);
   }
 
   /** Writes and offers one file. The result is the buckets that need another. */
-  private CompletableFuture<List<Backlog>> writeFile(List<Backlog> backlogs) {
+  private CompletableFuture<List<Backlog>> writeFile(List<Backlog> backlogs, boolean isBuffered) {
     var request =
         new TieringRpcs.BeginFile(table.id(), backlogs.stream().map(Backlog::getBucket).toList());
     return context
         .controller()
         .callLeader(TieringRpcs.BEGIN_FILE, request, CALL_TIMEOUT_NANOS)
-        .thenCompose(terms -> startFile(backlogs, terms))
+        .thenCompose(terms -> startFile(backlogs, terms, isBuffered))
         .thenCompose(result -> offerFile(result, backlogs));
   }
 
   private CompletableFuture<FileJob.Result> startFile(
-      List<Backlog> backlogs, TieringRpcs.FileTerms terms) {
+      List<Backlog> backlogs, TieringRpcs.FileTerms terms, boolean isBuffered) {
     history.requireGeneration(terms.generation());
     List<FileJob.Input> inputs = new ArrayList<>();
     for (int index = 0; index < backlogs.size(); index++) {
@@ -161,32 +206,62 @@ final class TableTiering {
         inputs.add(new FileJob.Input(backlog, acceptedOffset));
       }
     }
-    var names = new ObjectNames(terms.stamp(), context.loop().getRandom().nextLong());
-    TableStore store = history.getReader().getStore().getTable(table.uuid());
-    String name = names.newChangelogName();
+    String name =
+        new ObjectNames(terms.stamp(), context.loop().getRandom().nextLong()).newChangelogName();
+    if (!isBuffered) {
+      return new FileJob(
+              context,
+              schema -> new ChangelogFileWriter(getStore(), schema, name),
+              name,
+              inputs,
+              Long.MAX_VALUE)
+          .start();
+    }
+    var buffer = new ByteArrayOutputStream();
+    var job =
+        new FileJob(
+            context,
+            schema -> new ChangelogFileWriter(schema, name, buffer),
+            name,
+            inputs,
+            MAX_BUFFERED_FILE_BYTES);
+    return context
+        .jobs()
+        .submitJob(job::start)
+        .thenCompose(
+            result -> {
+              ChangelogFile file = result.file();
+              return file == null
+                  ? CompletableFuture.completedFuture(result)
+                  : uploadFile(backlogs, terms, file, buffer.toByteArray()).thenApply(_ -> result);
+            });
+  }
+
+  private CompletableFuture<Empty> uploadFile(
+      List<Backlog> backlogs, TieringRpcs.FileTerms terms, ChangelogFile file, byte[] content) {
     return relayFinder
         .apply(backlogs)
         .map(
             relay ->
-                relay.runJob(
-                    table.uuid(),
-                    terms.generation(),
-                    buffer ->
-                        new FileJob(
-                            context,
-                            schema -> new ChangelogFileWriter(schema, name, buffer),
-                            name,
-                            inputs,
-                            UploadRelay.MAX_FILE_BYTES)))
+                relay.uploadFile(
+                    new UploadRelay.UploadFile(table.uuid(), file, content, terms.generation())))
         .orElseGet(
             () ->
-                new FileJob(
-                        context,
-                        schema -> new ChangelogFileWriter(store, schema, name),
-                        name,
-                        inputs,
-                        Long.MAX_VALUE)
-                    .start());
+                Futures.callBlocking(
+                    context.uploadExecutor(),
+                    context.loop(),
+                    () -> {
+                      getStore().writeFile(file, content);
+                      return Empty.INSTANCE;
+                    }));
+  }
+
+  private TableStore getStore() {
+    return history.getReader().getStore().getTable(table.uuid());
+  }
+
+  private static long countBytes(List<Backlog> backlogs) {
+    return backlogs.stream().mapToLong(Backlog::estimatedBytes).sum();
   }
 
   private CompletableFuture<List<Backlog>> offerFile(FileJob.Result result, List<Backlog> all) {

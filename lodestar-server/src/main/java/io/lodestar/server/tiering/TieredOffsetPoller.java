@@ -4,18 +4,28 @@ import com.google.common.primitives.Ints;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.concurrent.Backoff;
+import io.lodestar.server.concurrent.TokenBucket;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.server.history.TieringRpcs.TieredOffsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a node's replicas of one table how far they are tiered. Runs on the control loop.
+ * Tells a node's replicas how far they are tiered. Runs on the control loop.
  *
  * <p>The offsets always come from a commit marker that has been written. The controller's leader
- * quotes those of this node's buckets, so the cost is independent of the cluster's size. Only if it
- * cannot, and after a restart, does the node read the marker and its head, which has every bucket.
+ * quotes those of this node's buckets, for many tables in one call, so the cost is independent of
+ * the cluster's size. Only if it cannot, and after a restart, does the node read a marker and its
+ * head, which has every bucket.
  */
 final class TieredOffsetPoller {
   private static final long MAX_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -23,95 +33,193 @@ final class TieredOffsetPoller {
   /** Large tables are polled less often, which limits the controller's load from all nodes. */
   private static final int MAX_BUCKETS_PER_SECOND = 2000;
 
+  /** Limits that load from one node with many tables. */
+  private static final int MAX_TABLES_PER_SECOND = 1000;
+
+  /** Leaves the blob store's readers to clients, however many tables the controller leaves open. */
+  private static final int MAX_READ_COUNT = 16;
+
+  private final class PolledTable {
+    final TableInfo info;
+    final long intervalNanos;
+    final Backoff readBackoff;
+    long requestedAtNanos;
+    long readAtNanos;
+    @Nullable Long unansweredSinceNanos;
+    boolean isReading;
+
+    PolledTable(TableInfo info) {
+      this.info = info;
+      long tickNanos = history.getTickNanos();
+      intervalNanos =
+          Math.clamp(
+              TimeUnit.SECONDS.toNanos(info.bucketCount()) / MAX_BUCKETS_PER_SECOND,
+              tickNanos / 2,
+              Math.max(tickNanos, context.intervalNanos()));
+      readBackoff =
+          new Backoff(
+              context.loop(),
+              "Reading the commit marker of table '" + info.name() + "'",
+              tickNanos);
+      requestedAtNanos = context.loop().getNanoTime() - intervalNanos;
+      readAtNanos = requestedAtNanos;
+    }
+  }
+
+  /** {@code tieredCount} is the sum of the tiered offsets that the node knows. */
+  private record Query(PolledTable table, int[] buckets, long tieredCount) {}
+
   private final TieringContext context;
   private final HistoryService history;
   private final List<ShardTiering> shards;
-  private final TableInfo table;
-  private final Backoff backoff;
-  private final long intervalNanos;
-  private long requestedAtNanos;
+  private final long callTimeoutNanos;
+  private final TokenBucket queryBudget;
+  private final Map<Integer, PolledTable> tables = new HashMap<>();
   private boolean isRequesting;
-  private boolean isReadingHead;
+  private int readCount;
 
-  TieredOffsetPoller(
-      TieringContext context, HistoryService history, List<ShardTiering> shards, TableInfo table) {
+  TieredOffsetPoller(TieringContext context, HistoryService history, List<ShardTiering> shards) {
     this.context = context;
     this.history = history;
     this.shards = shards;
-    this.table = table;
-    long tickNanos = history.getTickNanos();
-    backoff =
-        new Backoff(
-            context.loop(), "Reading the commit marker of table '" + table.name() + "'", tickNanos);
-    intervalNanos =
-        Math.clamp(
-            TimeUnit.SECONDS.toNanos(table.bucketCount()) / MAX_BUCKETS_PER_SECOND,
-            tickNanos / 2,
-            Math.max(tickNanos, context.intervalNanos()));
-    requestedAtNanos = context.loop().getNanoTime() - intervalNanos;
+    callTimeoutNanos =
+        Math.clamp(context.intervalNanos(), TimeUnit.SECONDS.toNanos(1), MAX_CALL_TIMEOUT_NANOS);
+    queryBudget = new TokenBucket(context.loop());
   }
 
-  /** Requests the offsets of {@code localBuckets}, if that is due. */
-  void poll(List<Integer> localBuckets) {
-    long nowNanos = context.loop().getNanoTime();
-    if (isRequesting || backoff.isWaiting() || nowNanos - requestedAtNanos < intervalNanos) {
+  void retainTables(Set<Integer> tableIds) {
+    tables.keySet().retainAll(tableIds);
+  }
+
+  /** Requests the offsets of those {@code untieredTables} that are due, longest waiting first. */
+  void poll(
+      List<TableInfo> untieredTables,
+      IntFunction<List<Integer>> localBuckets,
+      IntToLongFunction tieredCounts) {
+    if (isRequesting) {
       return;
     }
-    isRequesting = true;
-    requestedAtNanos = nowNanos;
-    int[] buckets = Ints.toArray(localBuckets);
-    context
-        .controller()
-        .callLeader(
-            TieringRpcs.GET_TIERED_OFFSETS,
-            new TieringRpcs.GetTieredOffsets(table.id(), table.uuid(), buckets),
-            Math.clamp(
-                context.intervalNanos(), TimeUnit.SECONDS.toNanos(1), MAX_CALL_TIMEOUT_NANOS))
-        .thenApply(response -> checkOffsetCount(response, buckets.length))
-        .exceptionallyCompose(_ -> history.readBlobStore(() -> readMarkerOffsets(buckets)))
-        .whenComplete(
-            (offsets, failure) -> {
-              isRequesting = false;
-              backoff.recordOutcome(failure);
-              if (failure == null) {
-                shards.forEach(shard -> shard.advanceTieredOffsets(table, buckets, offsets));
-              }
-            });
+    long nowNanos = context.loop().getNanoTime();
+    queryBudget.refill(MAX_TABLES_PER_SECOND, MAX_TABLES_PER_SECOND);
+    List<PolledTable> dueTables =
+        untieredTables.stream()
+            .map(this::getTable)
+            .filter(table -> nowNanos - table.requestedAtNanos >= table.intervalNanos)
+            .sorted(Comparator.comparingLong(table -> table.requestedAtNanos - nowNanos))
+            .toList();
+    List<Query> queries = new ArrayList<>();
+    for (PolledTable table : dueTables) {
+      if (!queryBudget.hasTokens()) {
+        break;
+      }
+      table.requestedAtNanos = nowNanos;
+      int tableId = table.info.id();
+      queries.add(
+          new Query(
+              table, Ints.toArray(localBuckets.apply(tableId)), tieredCounts.applyAsLong(tableId)));
+      queryBudget.takeTokens(1);
+    }
+    if (!queries.isEmpty()) {
+      requestOffsets(queries);
+    }
   }
 
   /** Reads the blob store at once, since writes wait and the controller may not be up yet. */
-  void readHead(List<Integer> localBuckets) {
-    if (isReadingHead) {
+  void readHead(TableInfo table, List<Integer> localBuckets) {
+    var query = new Query(getTable(table), Ints.toArray(localBuckets), 0);
+    tryReadMarker(
+        query, () -> shards.forEach(shard -> shard.reportReadFailure(table, query.buckets())));
+  }
+
+  private PolledTable getTable(TableInfo info) {
+    return tables.computeIfAbsent(info.id(), _ -> new PolledTable(info));
+  }
+
+  private void requestOffsets(List<Query> queries) {
+    isRequesting = true;
+    var request =
+        new TieringRpcs.PollTieredOffsets(
+            queries.stream()
+                .map(
+                    query ->
+                        new TieringRpcs.OffsetQuery(
+                            query.table().info.id(),
+                            query.table().info.uuid(),
+                            query.buckets(),
+                            query.tieredCount()))
+                .toList());
+    context
+        .controller()
+        .callLeader(TieringRpcs.POLL_TIERED_OFFSETS, request, callTimeoutNanos)
+        .thenApply(response -> acceptOffsets(queries, response))
+        .whenComplete(
+            (overdueQueries, failure) -> {
+              isRequesting = false;
+              long nowNanos = context.loop().getNanoTime();
+              (failure == null ? overdueQueries : queries)
+                  .stream()
+                      .filter(query -> !query.table().readBackoff.isWaiting())
+                      .sorted(
+                          Comparator.comparingLong(query -> query.table().readAtNanos - nowNanos))
+                      .forEach(query -> tryReadMarker(query, () -> {}));
+            });
+  }
+
+  /** Returns the queries of the tables that have had no answer for the time of a call. */
+  private List<Query> acceptOffsets(List<Query> queries, TieringRpcs.PolledOffsets response) {
+    long nowNanos = context.loop().getNanoTime();
+    List<ShardTiering.TableOffsets> answers = new ArrayList<>();
+    List<Query> overdueQueries = new ArrayList<>();
+    for (Query query : queries) {
+      PolledTable table = query.table();
+      TieredOffsets offsets = response.offsetsByTable().get(table.info.id());
+      if (offsets != null) {
+        checkOffsetCount(offsets, query.buckets().length);
+        table.unansweredSinceNanos = null;
+        answers.add(new ShardTiering.TableOffsets(table.info, query.buckets(), offsets));
+      } else if (table.unansweredSinceNanos == null) {
+        table.unansweredSinceNanos = nowNanos;
+      } else if (nowNanos - table.unansweredSinceNanos >= callTimeoutNanos) {
+        overdueQueries.add(query);
+      }
+    }
+    shards.forEach(shard -> shard.advanceTieredOffsets(answers));
+    return overdueQueries;
+  }
+
+  private void tryReadMarker(Query query, Runnable onFailure) {
+    PolledTable table = query.table();
+    if (table.isReading || readCount == MAX_READ_COUNT) {
       return;
     }
-    isReadingHead = true;
-    int[] buckets = Ints.toArray(localBuckets);
+    readCount++;
+    table.isReading = true;
+    table.readAtNanos = context.loop().getNanoTime();
     history
-        .readBlobStore(() -> readMarkerOffsets(buckets))
+        .readBlobStore(
+            () ->
+                TieredOffsets.of(
+                    history.getReader().openIndex(table.info).getHead(), query.buckets()))
         .whenComplete(
             (offsets, failure) -> {
-              isReadingHead = false;
-              for (ShardTiering shard : shards) {
-                if (failure == null) {
-                  shard.advanceTieredOffsets(table, buckets, offsets);
-                } else {
-                  shard.reportReadFailure(table, buckets);
-                }
+              readCount--;
+              table.isReading = false;
+              table.readBackoff.recordOutcome(failure);
+              if (failure == null) {
+                var answer = new ShardTiering.TableOffsets(table.info, query.buckets(), offsets);
+                shards.forEach(shard -> shard.advanceTieredOffsets(List.of(answer)));
+              } else {
+                onFailure.run();
               }
             });
   }
 
-  private static TieredOffsets checkOffsetCount(TieredOffsets response, int bucketCount) {
+  private static void checkOffsetCount(TieredOffsets response, int bucketCount) {
     if (response.offsets() == null
         || response.timestamps() == null
         || response.offsets().length != bucketCount) {
       throw new MalformedDataException(
           "the response lacks an offset and a timestamp for each of " + bucketCount + " buckets");
     }
-    return response;
-  }
-
-  private TieredOffsets readMarkerOffsets(int[] buckets) {
-    return TieredOffsets.of(history.getReader().openIndex(table).getHead(), buckets);
   }
 }

@@ -9,6 +9,9 @@ import java.util.concurrent.Executor;
  *
  * @param loop the control loop
  * @param executor encodes and uploads
+ * @param jobs limits the files that are being encoded
+ * @param uploadExecutor uploads the files that were encoded in memory
+ * @param bufferedJobs limits the files in memory, which mostly wait for requests
  * @param fileBytes the encoded size of the changes from which a file is written early
  */
 record TieringContext(
@@ -17,5 +20,14 @@ record TieringContext(
     ControllerClient controller,
     Executor executor,
     JobQueue jobs,
+    Executor uploadExecutor,
+    JobQueue bufferedJobs,
     long intervalNanos,
-    long fileBytes) {}
+    long fileBytes) {
+  private static final long MAX_SMALL_ROUND_BYTES = 1 << 20;
+
+  /** Returns whether the cost of a round of {@code byteCount} is mostly that of its requests. */
+  boolean isSmallRound(long byteCount) {
+    return byteCount < Math.min(MAX_SMALL_ROUND_BYTES, fileBytes / 16);
+  }
+}

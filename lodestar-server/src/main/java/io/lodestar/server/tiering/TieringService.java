@@ -9,6 +9,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.parquet.ChangeEncoder;
 import io.lodestar.server.config.ServerConfig;
@@ -18,7 +19,9 @@ import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.storage.disk.IoClass;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,8 +45,10 @@ public final class TieringService {
   /** A partial page that waits for the next file adds at most this fraction to the lag. */
   private static final int DEFERRALS_PER_INTERVAL = 6;
 
-  /** Leaves the blob store's readers to clients after a restart with many tables. */
-  private static final int MAX_HEAD_READ_COUNT = 16;
+  private static final int MAX_BUFFERED_FILE_COUNT = 32;
+
+  private record DueRound(
+      int tableId, TableTiering table, List<Backlog> backlogs, long waitedNanos) {}
 
   private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -52,6 +57,8 @@ public final class TieringService {
   private final TieringContext context;
   private final TieringDelegator delegator;
   private final UploadRelay relay;
+  private final TieredOffsetPoller offsetPoller;
+  private final RoundSchedule schedule;
 
   /** Apart from the context's executor, whose threads wait for uploads. */
   private final Executor encoderExecutor;
@@ -80,6 +87,10 @@ public final class TieringService {
             node.diskScheduler()
                 .newBackgroundExecutor("tiering", threadCount, IoClass.TIERING, () -> maxBacklog),
             new JobQueue(threadCount),
+            node.diskScheduler()
+                .newBackgroundExecutor(
+                    "tiering-upload", MAX_BUFFERED_FILE_COUNT, IoClass.TIERING, () -> maxBacklog),
+            new JobQueue(MAX_BUFFERED_FILE_COUNT),
             config.get(Settings.TIERING_INTERVAL).toNanos(),
             Math.min(
                 config.get(Settings.TIERING_SIZE),
@@ -89,7 +100,9 @@ public final class TieringService {
     encoders = new TieringEncoderPool(config.getMachine().heapBytes());
     delegator = new TieringDelegator(node, history.getStoreProbe(), shards);
     relay = new UploadRelay(node, history);
+    offsetPoller = new TieredOffsetPoller(context, history, shards);
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
+    schedule = new RoundSchedule(node.controlLoop(), context.intervalNanos(), tickNanos);
     node.rpcServer()
         .registerImmediate(
             TieringRpcs.START_ROUND, (request, _) -> requestRound(request.tableId()));
@@ -171,17 +184,28 @@ public final class TieringService {
       }
     }
     ListMultimap<Integer, Integer> bucketsByTable = ArrayListMultimap.create();
+    var tieredCounts = new Int2LongOpenHashMap();
     Set<Integer> reopenedTableIds = new TreeSet<>();
     for (ShardTiering.BacklogReport shardReport : reports) {
       reopenedTableIds.addAll(shardReport.reopenedTableIds());
-      for (long groupId : shardReport.groupIds()) {
+      for (int index = 0; index < shardReport.groupIds().length; index++) {
+        long groupId = shardReport.groupIds()[index];
         bucketsByTable.put(GroupIds.getTableId(groupId), GroupIds.getBucket(groupId));
+        tieredCounts.addTo(GroupIds.getTableId(groupId), shardReport.tieredOffsets()[index]);
       }
     }
     reports.clear();
-    List<Integer> readTableIds = reopenedTableIds.stream().limit(MAX_HEAD_READ_COUNT).toList();
     ClusterMetadata metadata = node.metadata().get();
     tables.keySet().retainAll(metadata.tables().keySet());
+    tables.forEach(
+        (tableId, table) -> {
+          if (!backlogsByTable.containsKey(tableId)) {
+            table.recordFullyTiered();
+          }
+        });
+    offsetPoller.retainTables(metadata.tables().keySet());
+    List<TableInfo> untieredTables = new ArrayList<>();
+    List<DueRound> dueRounds = new ArrayList<>();
     List<Backlog> stalledBacklogs = new ArrayList<>();
     List<TableTiering> polledTables = new ArrayList<>();
     backlogsByTable.forEach(
@@ -194,19 +218,43 @@ public final class TieringService {
             TableTiering tiering =
                 tables.computeIfAbsent(
                     tableId,
-                    _ -> new TableTiering(context, history, shards, table.info(), this::findRelay));
-            if (readTableIds.contains(tableId)) {
-              tiering.readHead(bucketsByTable.get(tableId));
+                    _ -> new TableTiering(context, history, table.info(), this::findRelay));
+            if (reopenedTableIds.contains(tableId)) {
+              offsetPoller.readHead(table.info(), bucketsByTable.get(tableId));
             }
-            tiering.poll(backlogs, bucketsByTable.get(tableId));
+            untieredTables.add(table.info());
+            switch (tiering.poll(backlogs)) {
+              case URGENT -> tiering.startRound(backlogs, 0);
+              case DUE ->
+                  dueRounds.add(
+                      new DueRound(tableId, tiering, backlogs, tiering.getWaitedNanos(backlogs)));
+              case NOT_DUE -> {}
+            }
             polledTables.add(tiering);
             if (tiering.isStalled()) {
               stalledBacklogs.addAll(backlogs);
             }
           }
         });
+    offsetPoller.poll(untieredTables, bucketsByTable::get, tieredCounts::get);
+    startSmallRounds(dueRounds);
     maxBacklog = polledTables.stream().mapToDouble(TableTiering::getBacklog).max().orElse(0);
     delegator.poll(stalledBacklogs);
     node.controlLoop().schedule(tickNanos, this::collectBacklogs);
+  }
+
+  /** Starts those of {@code dueRounds} whose phase has come, the longest waiting first. */
+  private void startSmallRounds(List<DueRound> dueRounds) {
+    schedule.startTick(
+        tables.values().stream()
+            .filter(table -> table.isActive(RoundSchedule.MAX_PERIOD_NANOS))
+            .count());
+    dueRounds.removeIf(round -> !schedule.hasPhasePassed(round.tableId(), round.waitedNanos()));
+    dueRounds.sort(Comparator.comparingLong(DueRound::waitedNanos).reversed());
+    for (DueRound round : dueRounds) {
+      if (schedule.mayStartRound()) {
+        round.table().startRound(round.backlogs(), schedule.reserveRound());
+      }
+    }
   }
 }

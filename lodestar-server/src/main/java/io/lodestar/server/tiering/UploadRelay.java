@@ -11,12 +11,9 @@ import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.StoreProbe;
-import java.io.ByteArrayOutputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * blob store. Used on the control loop.
  */
 final class UploadRelay {
-  /** The uncompressed size at which a relayed file ends, so that it fits a request. */
-  static final long MAX_FILE_BYTES = 2 << 20;
-
   record UploadFile(
       UUID tableUuid, ChangelogFile file, byte[] content, @Nullable StoreGeneration generation) {}
 
@@ -46,10 +40,7 @@ final class UploadRelay {
               TableStore store = history.getReader().getStore().getTable(request.tableUuid());
               return history.readBlobStore(
                   () -> {
-                    store
-                        .getBlobStore()
-                        .write(store.getBlobName(request.file().name()), request.content());
-                    store.verifyFile(request.file());
+                    store.writeFile(request.file(), request.content());
                     return Empty.INSTANCE;
                   });
             });
@@ -59,38 +50,17 @@ final class UploadRelay {
     return !listOtherNodes().isEmpty();
   }
 
-  /** Runs the job of {@code jobFactory} on a buffer, and has its file uploaded. */
-  CompletableFuture<FileJob.Result> runJob(
-      UUID tableUuid,
-      @Nullable StoreGeneration generation,
-      Function<OutputStream, FileJob> jobFactory) {
+  CompletableFuture<Empty> uploadFile(UploadFile request) {
     List<NodeInfo> otherNodes = listOtherNodes();
     NodeInfo uploader = otherNodes.get(failureCount % otherNodes.size());
     int nextFailureCount = failureCount + 1;
-    var buffer = new ByteArrayOutputStream();
-    return jobFactory
-        .apply(buffer)
-        .start()
-        .thenCompose(
-            result -> {
-              ChangelogFile file = result.file();
-              if (file == null) {
-                return CompletableFuture.completedFuture(result);
+    return node.rpcClient()
+        .call(uploader.address(), UPLOAD_FILE, request, StoreProbe.TIMEOUT_NANOS)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                failureCount = nextFailureCount;
               }
-              byte[] content = buffer.toByteArray();
-              return node.rpcClient()
-                  .call(
-                      uploader.address(),
-                      UPLOAD_FILE,
-                      new UploadFile(tableUuid, file, content, generation),
-                      StoreProbe.TIMEOUT_NANOS)
-                  .whenComplete(
-                      (_, failure) -> {
-                        if (failure != null) {
-                          failureCount = nextFailureCount;
-                        }
-                      })
-                  .thenApply(_ -> result);
             });
   }
 

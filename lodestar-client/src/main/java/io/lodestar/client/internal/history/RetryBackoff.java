@@ -1,6 +1,7 @@
 package io.lodestar.client.internal.history;
 
 import io.lodestar.client.internal.routing.ClientContext;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -11,6 +12,7 @@ final class RetryBackoff {
 
   private final ClientContext client;
   private long firstFailureNanos;
+  private long maxDelayNanos;
   private long delayNanos;
 
   RetryBackoff(ClientContext client) {
@@ -18,7 +20,7 @@ final class RetryBackoff {
   }
 
   void recordProgress() {
-    delayNanos = 0;
+    maxDelayNanos = 0;
   }
 
   /**
@@ -26,10 +28,12 @@ final class RetryBackoff {
    */
   boolean recordFailure() {
     long nowNanos = client.getLoop().getNanoTime();
-    if (delayNanos == 0) {
+    if (maxDelayNanos == 0) {
       firstFailureNanos = nowNanos;
     }
-    delayNanos = Math.min(MAX_DELAY_NANOS, Math.max(MIN_DELAY_NANOS, 2 * delayNanos));
+    maxDelayNanos = Math.min(MAX_DELAY_NANOS, Math.max(MIN_DELAY_NANOS, 2 * maxDelayNanos));
+    // Readers that fail together must not plan together. The loop's generator is not thread-safe.
+    delayNanos = new SplittableRandom(nowNanos).nextLong(maxDelayNanos / 2, maxDelayNanos);
     return nowNanos - firstFailureNanos < client.getConfig().requestTimeout().toNanos();
   }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine with a disk, on which a production {@link Node} can be started and broken. */
 public final class SimulatedNode {
-  private static final Machine MACHINE = new Machine(2, 64 << 20, 32 << 20);
+  private static final Machine DEFAULT_MACHINE = new Machine(2, 64 << 20, 32 << 20);
 
   /**
    * A real process gives up on its last flush after this long. Here it does so only on a disk that
@@ -53,6 +53,7 @@ public final class SimulatedNode {
   /** The cluster's settings, which each start reads again. */
   private final Map<String, String> settings;
 
+  private Machine machine = DEFAULT_MACHINE;
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk witnessDisk = new MemoryDisk();
   private String mountPoint = "";
@@ -140,7 +141,7 @@ public final class SimulatedNode {
         });
     node =
         new Node(
-            new ServerConfig(allSettings, MACHINE),
+            new ServerConfig(allSettings, machine),
             new NodeResources(
                 started,
                 new DiskScheduler(started, disk),
@@ -196,6 +197,11 @@ public final class SimulatedNode {
     kill();
     powerLossPending = false;
     disk = replacement;
+  }
+
+  /** Sets the heap, which limits the node's replicas, from its next start. */
+  public void setHeapBytes(long heapBytes) {
+    machine = new Machine(machine.coreCount(), 2 * heapBytes, heapBytes);
   }
 
   /** From the next start on, names the witnesses as if the data directory had another path. */
