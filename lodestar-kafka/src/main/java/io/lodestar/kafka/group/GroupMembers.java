@@ -165,6 +165,7 @@ final class GroupMembers {
     }
   }
 
+  @SuppressWarnings("UndefinedEquals") // The set compares identities.
   private synchronized <R> CompletableFuture<R> deferResponse(
       Consumer<CompletableFuture<R>> operation) {
     checkOpen();
