@@ -1,5 +1,7 @@
 # One owner for the network
 
+The controller that was chosen here has since been replaced by a [send window](send-window.md).
+
 ## Problem
 
 Three mechanisms limited sending, and none knew what the network could carry.

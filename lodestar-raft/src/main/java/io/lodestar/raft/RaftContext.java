@@ -70,7 +70,10 @@ public interface RaftContext {
   /** Returns false while this node is stopping or its disk is stalled. */
   boolean canLead();
 
-  /** Returns a snapshot from the log start to the applied index, or null for the log start's. */
+  /**
+   * Returns a snapshot from the log start to the applied index, or null for the log start's. It
+   * goes to a follower that is empty or behind the log start.
+   */
   @Nullable Snapshot createSnapshot();
 
   /**

@@ -36,9 +36,11 @@ public interface RaftLog {
    * none if {@code fromIndex} is no longer in the log. The read may wait for memory, and yields
    * none if {@code isNeeded} is false by then.
    *
-   * @param isUrgent whether commits wait for these entries; other reads are paced
+   * @param isUrgent whether commits wait for these entries; other reads are paced, and run the
+   *     callback once the network to {@code nodeId} has room
    */
   void loadEntries(
+      int nodeId,
       long fromIndex,
       int maxBytes,
       boolean isUrgent,

@@ -108,20 +108,26 @@ final class Replicator {
     follower.silentTicks = 0;
     follower.matchIndex = Math.min(follower.matchIndex, rejected.hint().index());
     long previousIndex = state.findLastIndex(rejected.hint());
-    if (previousIndex >= state.log.getStartIndex()) {
+    // An empty follower needs no entry that a snapshot covers, even if this log still has it.
+    LogStart start =
+        previousIndex < state.log.getStartIndex() || previousIndex == 0 ? createLogStart() : null;
+    if (start == null || start.snapshot().index() == 0) {
       follower.startProbe(previousIndex);
       state.flushNeeded = true;
       return;
     }
-    LogStart start = state.context.canSendEntries(follower.nodeId) ? createLogStart() : null;
-    if (start != null) {
-      state.send(follower.nodeId, new InstallSnapshot(state.term, start));
-      follower.startProbe(start.snapshot().index());
-      follower.probeDue = false;
-    } else {
-      follower.startProbe(state.log.getStartIndex());
-      follower.probeDue = false;
+    long index = start.snapshot().index();
+    byte[] payload =
+        state.context.canSendEntries(follower.nodeId)
+            ? state.context.exportSnapshot(start.snapshot().payload())
+            : null;
+    if (payload != null) {
+      var exported =
+          new LogStart(start.term(), start.configuration(), new Snapshot(index, payload));
+      state.send(follower.nodeId, new InstallSnapshot(state.term, exported));
     }
+    follower.startProbe(index);
+    follower.probeDue = false;
   }
 
   /**
@@ -194,12 +200,22 @@ final class Replicator {
         }
         entries.add(entry);
       }
-      if (entries.isEmpty()) {
+      if (entries.isEmpty() || isBacklog(follower, byteCount)) {
         loadEntries(follower);
       } else {
         sendAppend(follower, entries);
       }
     }
+  }
+
+  /**
+   * Returns whether the next {@code byteCount} bytes are many and old, and no commit awaits them.
+   */
+  private boolean isBacklog(Progress follower, long byteCount) {
+    // A voter that was merely late for a moment should catch up at once.
+    return byteCount > state.options.maxAppendBytes() / (follower.voter ? 1 : 8)
+        && follower.nextIndex < state.commitIndex
+        && !isNeededForQuorum(follower);
   }
 
   private boolean canSendEntries(Progress follower) {
@@ -213,6 +229,7 @@ final class Replicator {
     long fromIndex = follower.nextIndex;
     follower.loading = true;
     state.log.loadEntries(
+        follower.nodeId,
         fromIndex,
         state.options.maxAppendBytes(),
         isNeededForQuorum(follower),
@@ -266,17 +283,10 @@ final class Replicator {
     }
   }
 
-  private @Nullable LogStart createLogStart() {
+  private LogStart createLogStart() {
     Snapshot snapshot = state.snapshotPending ? null : state.context.createSnapshot();
     if (snapshot == null || snapshot.index() > state.commitIndex) {
-      LogStart stored = state.log.getStart();
-      byte[] payload = state.context.exportSnapshot(stored.snapshot().payload());
-      return payload == null
-          ? null
-          : new LogStart(
-              stored.term(),
-              stored.configuration(),
-              new Snapshot(stored.snapshot().index(), payload));
+      return state.log.getStart();
     }
     long index = snapshot.index();
     checkState(

@@ -106,6 +106,7 @@ final class MemoryLog implements RaftLog {
 
   @Override
   public void loadEntries(
+      int nodeId,
       long fromIndex,
       int maxBytes,
       boolean isUrgent,

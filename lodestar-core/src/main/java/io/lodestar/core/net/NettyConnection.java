@@ -47,6 +47,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final FrameDecoder decoder;
   private final SendQueue output;
+  private final TcpProgress tcpProgress = new TcpProgress();
   private final ArrayDeque<ByteBuf> inputChunks = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private final Runnable writtenTask = this::handleWritten;
@@ -60,6 +61,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int reservedBytes;
   private boolean writable = true;
   private boolean reading = true;
+  private boolean acknowledgingAtOnce;
   private boolean backlogged;
   private boolean awaitingMemory;
   private boolean flushRequested;
@@ -182,17 +184,29 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
-  public @Nullable PathStatistics readPathStatistics() {
+  public long getSentByteCount() {
+    return output.getAddedByteCount();
+  }
+
+  @Override
+  public void setSendLimit(long byteCount) {
+    boolean isRaised = byteCount > output.getLimit();
+    output.setLimit(byteCount);
+    if (isRaised && !closed) {
+      requestFlush();
+    }
+  }
+
+  @Override
+  public @Nullable SendProgress readSendProgress() {
     return channel instanceof EpollSocketChannel socket && !closed && socket.isActive()
-        ? TcpOptions.readPathStatistics(socket)
+        ? tcpProgress.read(socket, output.getFlushedByteCount(), output.getWritingByteCount())
         : null;
   }
 
   @Override
-  public void setPacingRate(long bytesPerSecond) {
-    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-      TcpOptions.setPacingRate(socket, bytesPerSecond);
-    }
+  public void disableDelayedAcknowledgments() {
+    acknowledgingAtOnce = true;
   }
 
   @Override
@@ -249,6 +263,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     receive((ByteBuf) message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (acknowledgingAtOnce && channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      TcpProgress.sendAcknowledgment(socket);
+    }
   }
 
   @Override
@@ -396,6 +417,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     Channel closing = channel;
     if (closing != null) {
+      output.setLimit(Long.MAX_VALUE);
       flush();
       var timer = loop.schedule(CLOSE_TIMEOUT_NANOS, closing::close);
       closing.closeFuture().addListener(unused -> timer.cancel());

@@ -24,6 +24,11 @@ final class SendQueue {
   private final ArrayDeque<ByteBuf> unflushedChunks = new ArrayDeque<>();
   private long byteCount;
 
+  // Counts since the connection opened.
+  private long addedByteCount;
+  private long flushedByteCount;
+  private long limit = Long.MAX_VALUE;
+
   SendQueue(@Nullable ClientMemory memory) {
     this.memory = memory;
   }
@@ -38,30 +43,37 @@ final class SendQueue {
       unflushedChunks.add(chunk);
     }
     FrameDecoder.writeFrame(chunk, frame, offset, length);
+    addedByteCount += framedLength;
     count(framedLength);
   }
 
   /** Takes over a reference to an encoded frame, which is full and so never written to. */
   void add(ByteBuf encodedFrame) {
     unflushedChunks.add(encodedFrame);
+    addedByteCount += encodedFrame.readableBytes();
     count(encodedFrame.readableBytes());
   }
 
   /**
-   * Hands the frames to {@code channel}, and runs {@code onWritten} once they have left or failed.
+   * Hands the bytes below the limit to {@code channel}, and runs {@code onWritten} once they have
+   * left or failed.
    */
   void flush(Channel channel, Runnable onWritten) {
-    if (unflushedChunks.isEmpty()) {
+    int flushedBytes = (int) (Math.min(addedByteCount, limit) - flushedByteCount);
+    if (unflushedChunks.isEmpty() || flushedBytes <= 0) {
       return;
     }
-    int leadingBytes = 0;
-    while (unflushedChunks.size() > 1) {
+    flushedByteCount += flushedBytes;
+    int remainingBytes = flushedBytes;
+    while (unflushedChunks.element().readableBytes() < remainingBytes) {
       ByteBuf chunk = unflushedChunks.remove();
-      leadingBytes += chunk.readableBytes();
+      remainingBytes -= chunk.readableBytes();
       channel.write(chunk, channel.voidPromise());
     }
-    ByteBuf lastChunk = unflushedChunks.remove();
-    int flushedBytes = leadingBytes + lastChunk.readableBytes();
+    ByteBuf lastChunk =
+        unflushedChunks.element().readableBytes() == remainingBytes
+            ? unflushedChunks.remove()
+            : unflushedChunks.element().readRetainedSlice(remainingBytes);
     channel
         .writeAndFlush(lastChunk)
         .addListener(
@@ -81,6 +93,27 @@ final class SendQueue {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  long getAddedByteCount() {
+    return addedByteCount;
+  }
+
+  long getFlushedByteCount() {
+    return flushedByteCount;
+  }
+
+  /** Returns the length of the flushes that the socket has not completely accepted. */
+  long getWritingByteCount() {
+    return byteCount - (addedByteCount - flushedByteCount);
+  }
+
+  long getLimit() {
+    return limit;
+  }
+
+  void setLimit(long newLimit) {
+    limit = newLimit;
   }
 
   boolean isAboveHighWaterMark() {

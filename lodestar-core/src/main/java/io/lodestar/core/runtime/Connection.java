@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** One side of a connection, used only on its event loop. Frames arrive in order or not at all. */
 public interface Connection {
   /**
-   * What TCP knows about the path to the other side. Unlike the latency of a reply, it shows
-   * congestion of the network, and not a busy process. The counts start when the connection opens.
+   * How far TCP has come with the frames. Unlike a reply, it does not wait for the other process.
    *
-   * @param lostSegmentCount the retransmissions, without those that proved unnecessary
+   * @param acknowledgedByteCount the part of {@link #getSentByteCount} that the other side's
+   *     machine has received
+   * @param unsentByteCount the bytes below the send limit that TCP has not yet passed to the
+   *     network
    */
-  record PathStatistics(
-      long queueingDelayNanos, long acknowledgedBytes, long segmentCount, long lostSegmentCount) {}
+  record SendProgress(long acknowledgedByteCount, long unsentByteCount) {}
 
   /** Handles frames like {@link ConnectionListener#onFrame}, but must not retain {@code buffer}. */
   interface BorrowingReceiver {
@@ -60,13 +61,28 @@ public interface Connection {
     return false;
   }
 
+  /** Returns the length of all frames that were passed to {@code send}, with their headers. */
+  default long getSentByteCount() {
+    return 0;
+  }
+
+  /**
+   * Keeps the bytes beyond the first {@code byteCount} of {@link #getSentByteCount} in the send
+   * queue, until the limit is raised or {@link #close} is called. {@link Long#MAX_VALUE} removes
+   * it.
+   */
+  default void setSendLimit(long byteCount) {}
+
   /** Returns null if the transport cannot tell, or once closed. It may cost a system call. */
-  default @Nullable PathStatistics readPathStatistics() {
+  default @Nullable SendProgress readSendProgress() {
     return null;
   }
 
-  /** Spaces out the packets, if the transport can. {@link Long#MAX_VALUE} removes the limit. */
-  default void setPacingRate(long bytesPerSecond) {}
+  /**
+   * Makes TCP acknowledge whatever is read at once, instead of within 40 ms. A sender of bulk
+   * frames waits for that.
+   */
+  default void disableDelayedAcknowledgments() {}
 
   /** Returns a count that grows whenever bytes arrive, even those of an incomplete frame. */
   long getReceivedByteCount();

@@ -67,6 +67,7 @@ public final class Multiplexer<L extends ConnectionListener> implements Connecti
   public Multiplexer(Function<ConnectionListener, Connection> connector) {
     acceptor = null;
     connection = connector.apply(this);
+    connection.disableDelayedAcknowledgments();
   }
 
   /** Creates the side of a server. */

@@ -181,20 +181,29 @@ class NettyEnvironmentTest {
   }
 
   @Test
-  void pathStatisticsCountAcknowledgedBytes() throws Exception {
+  void sendLimitHoldsBytesBackAndProgressCountsAcknowledgedOnes() throws Exception {
     assumeTrue(Epoll.isAvailable());
     listen((connection, frame) -> connection.send(frame, 0, 1));
     var peer = connect(0);
-    for (long pacingRate : new long[] {10 << 20, Long.MAX_VALUE}) {
-      clientLoop.execute(() -> peer.connection.setPacingRate(pacingRate));
-      peer.send(new byte[500_000]);
-      peer.frames.take();
+    peer.send(new byte[] {1});
+    peer.frames.take();
+
+    clientLoop.execute(() -> peer.connection.setSendLimit(300_000));
+    peer.send(new byte[500_000]);
+    awaitProgress(peer.connection, 300_000);
+    assertThat(peer.frames).isEmpty();
+
+    clientLoop.execute(() -> peer.connection.setSendLimit(Long.MAX_VALUE));
+    peer.frames.take();
+    awaitProgress(peer.connection, 500_001 + 2 * FrameDecoder.HEADER_BYTES);
+  }
+
+  private void awaitProgress(Connection connection, long acknowledgedByteCount) throws Exception {
+    var expected = new Connection.SendProgress(acknowledgedByteCount, 0);
+    while (!expected.equals(
+        CompletableFuture.supplyAsync(connection::readSendProgress, clientLoop).get())) {
+      Thread.sleep(1);
     }
-    var path = CompletableFuture.supplyAsync(peer.connection::readPathStatistics, clientLoop).get();
-    assertThat(path.acknowledgedBytes()).isBetween(1_000_000L, 1_001_000L);
-    assertThat(path.segmentCount()).isBetween(16L, 2000L);
-    assertThat(path.lostSegmentCount()).isBetween(0L, path.segmentCount());
-    assertThat(path.queueingDelayNanos()).isNotNegative();
   }
 
   @Test

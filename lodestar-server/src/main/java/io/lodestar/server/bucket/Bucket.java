@@ -511,6 +511,11 @@ public final class Bucket implements StateMachine {
   }
 
   @Override
+  public @Nullable Snapshot createSnapshot() {
+    return diverged ? null : hotLog.createSnapshot(getIntactIndex());
+  }
+
+  @Override
   public byte @Nullable [] exportSnapshot(byte[] stored) {
     if (LogState.readManifest(stored).numbers().isEmpty()) {
       return stored;

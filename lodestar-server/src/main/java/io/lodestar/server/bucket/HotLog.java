@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.raft.Snapshot;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.replication.Replica;
@@ -12,10 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's applied changes back from its log, and decides where that log may be cut. */
 final class HotLog {
   private static final int SEARCH_READ_BYTES = 256 << 10;
+
+  /** A whole log that is shorter costs a new replica less than a rebuild of its index. */
+  private static final int MIN_OMITTED_BYTES = 256 << 10;
+
   private static final int MAX_RESUME_INDEX_COUNT = 4;
 
   /** A slot of the WAL's ring of entries, which is about two thirds full. */
@@ -131,17 +137,33 @@ final class HotLog {
    * there.
    */
   void cut(LogPosition position) {
-    if (position.index() > replica.getLogStartIndex()) {
-      ByteWriter snapshot = new ByteWriter();
-      state.write(position, snapshot);
-      if (replica.compactLog(position.index(), snapshot.toByteArray())) {
-        index.setStart(position);
-      }
+    if (position.index() > replica.getLogStartIndex()
+        && replica.compactLog(position.index(), encodeStart(position))) {
+      index.setStart(position);
     }
+  }
+
+  /**
+   * Returns the start for a new replica's log, which omits the tiered changes up to {@code
+   * maxIndex}, or null if it should equal this log's.
+   */
+  @Nullable Snapshot createSnapshot(long maxIndex) {
+    LogPosition position = findCutPosition(maxIndex);
+    if (position.index() <= replica.getLogStartIndex()
+        || (replica.getLogStartIndex() == 0 && position.byteCount() < MIN_OMITTED_BYTES)) {
+      return null;
+    }
+    return new Snapshot(position.index(), encodeStart(position));
   }
 
   void close() {
     closed = true;
+  }
+
+  private byte[] encodeStart(LogPosition position) {
+    var output = new ByteWriter();
+    state.write(position, output);
+    return output.toByteArray();
   }
 
   private void readEntries(

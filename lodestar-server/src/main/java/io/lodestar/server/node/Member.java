@@ -11,6 +11,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
 import io.lodestar.server.history.MemberRegistry;
+import io.lodestar.server.network.SendWindow;
 import io.lodestar.server.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,13 +81,14 @@ final class Member {
       MetadataCache cache,
       MemberRegistry registry,
       Runnable onReady) {
-    var opener = new StorageOpener(node, resources, cache);
+    var sendWindow = new SendWindow();
+    var opener = new StorageOpener(node, resources, cache, sendWindow);
     return opener
         .openControllerLog()
         .thenCompose(
             controllerLog -> {
               var controller = new Controller(node, leaderClient, controllerLog.host());
-              var services = new Services(node, resources, controller);
+              var services = new Services(node, resources, controller, sendWindow);
               var agents =
                   IntStream.range(0, node.self().shardCount())
                       .mapToObj(shardIndex -> openShard(node, opener, services, shardIndex))

@@ -7,7 +7,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.RangeRewriter;
-import io.lodestar.server.network.BandwidthScheduler;
+import io.lodestar.server.network.SendWindow;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;
 import io.lodestar.server.rebuild.TransferService;
@@ -26,7 +26,6 @@ import java.util.concurrent.Executor;
 /** Connects the services that are built on buckets: streams, tiering, history and rebuilds. */
 final class Services {
   private final NodeContext node;
-  private final BandwidthScheduler bandwidthScheduler = new BandwidthScheduler();
   private final StreamService streams;
   private final HistoryService history;
   private final TieringService tiering;
@@ -39,14 +38,15 @@ final class Services {
   private final List<ContinuousAuditor> auditors = new CopyOnWriteArrayList<>();
 
   /** Runs on the control loop, before the controller's replica opens. */
-  Services(NodeContext node, NodeResources resources, Controller controller) {
+  Services(
+      NodeContext node, NodeResources resources, Controller controller, SendWindow sendWindow) {
     this.node = node;
     disk = resources.diskScheduler().getDisk();
     streams =
         new StreamService(
             node.environment(),
             node.self(),
-            bandwidthScheduler,
+            sendWindow,
             node.memory(),
             node.config().get(Settings.STREAM_COMPRESSION));
     history = new HistoryService(node, resources.blobs());
@@ -57,7 +57,7 @@ final class Services {
     tiering.start();
     transfers =
         new TransferService(
-            node.diskScheduler(), bandwidthScheduler, node.config().get(Settings.REBUILD_RATE));
+            node.diskScheduler(), sendWindow, node.config().get(Settings.REBUILD_RATE));
     rebuildExecutor =
         node.diskScheduler()
             .newBackgroundExecutor(

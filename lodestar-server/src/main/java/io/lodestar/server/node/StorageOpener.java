@@ -12,6 +12,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
+import io.lodestar.server.network.SendWindow;
 import io.lodestar.server.replication.RaftReplicaHost;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.ReplicationMemory;
@@ -53,12 +54,15 @@ final class StorageOpener {
 
   private final NodeContext node;
   private final NodeResources resources;
+  private final SendWindow sendWindow;
   private final MetadataCache cache;
   private final ServerConfig config;
   private final Executor executor;
   private final IndexFactory indexFactory;
 
-  StorageOpener(NodeContext node, NodeResources resources, MetadataCache cache) {
+  StorageOpener(
+      NodeContext node, NodeResources resources, MetadataCache cache, SendWindow sendWindow) {
+    this.sendWindow = sendWindow;
     this.cache = cache;
     this.node = node;
     this.resources = resources;
@@ -202,7 +206,8 @@ final class StorageOpener {
                         identity,
                         nodeId -> node.metadata().get().findNode(nodeId),
                         ReplicationOptions.DEFAULT,
-                        memory),
+                        memory,
+                        sendWindow),
                     startId));
   }
 }

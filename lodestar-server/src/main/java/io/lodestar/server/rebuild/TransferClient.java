@@ -33,6 +33,7 @@ final class TransferClient implements ConnectionListener, AutoCloseable {
     this.loop = loop;
     connection =
         network.connect(loop, peer.address(), GroupIds.getShard(groupId, peer.shardCount()), this);
+    connection.disableDelayedAcknowledgments();
   }
 
   /** Starts a range, after the last rows of the previous one. */

@@ -11,7 +11,7 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.network.PacedFlow;
+import io.lodestar.server.network.BulkConnection;
 import io.lodestar.server.network.TrafficClass;
 import io.lodestar.server.shard.FrameHandler;
 import io.lodestar.server.shard.Shard;
@@ -110,7 +110,7 @@ final class TransferServer implements FrameHandler {
   /** The ranges that one connection receives. */
   private final class Transfer implements IndexCursor.Callback {
     private final Connection connection;
-    private final PacedFlow flow;
+    private final BulkConnection bulkConnection;
     private EventLoop.Timer idleTimer = () -> {};
     private boolean hasRequest;
     private @Nullable IndexCursor cursor;
@@ -120,12 +120,9 @@ final class TransferServer implements FrameHandler {
 
     Transfer(Connection connection) {
       this.connection = connection;
-      flow =
-          new PacedFlow(
-              service.getBandwidthScheduler(),
-              shard.getLoop(),
-              connection,
-              () -> TrafficClass.TRANSFER);
+      bulkConnection =
+          new BulkConnection(
+              service.getSendWindow().getSender(shard.getLoop()), connection, () -> {});
     }
 
     void startRange(TransferFrames.Request request) {
@@ -201,7 +198,7 @@ final class TransferServer implements FrameHandler {
           .thenRun(
               () -> {
                 isReading = false;
-                flow.startSampling();
+                bulkConnection.holdNextFrame(TrafficClass.REPAIR, frame.getLength());
                 connection.send(frame);
                 if (isLast) {
                   closeCursor();

@@ -2,7 +2,7 @@ package io.lodestar.server.rebuild;
 
 import com.google.common.primitives.Ints;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.network.BandwidthScheduler;
+import io.lodestar.server.network.SendWindow;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class TransferService {
   /** Two disk requests, which halves the thread handovers per byte. */
   private static final int MAX_FRAME_LENGTH = 2 * DiskScheduler.REQUEST_LENGTH;
 
-  private final BandwidthScheduler bandwidthScheduler;
+  private final SendWindow sendWindow;
   private final int frameLength;
   private final Throttle receiveThrottle;
   private final Throttle sendThrottle;
@@ -43,11 +43,11 @@ public final class TransferService {
 
   /** {@code maxBytesPerSecond} limits each direction. */
   public TransferService(
-      DiskScheduler diskScheduler, BandwidthScheduler bandwidthScheduler, long maxBytesPerSecond) {
+      DiskScheduler diskScheduler, SendWindow sendWindow, long maxBytesPerSecond) {
     frameLength = (int) Math.min(MAX_FRAME_LENGTH, maxBytesPerSecond);
     receiveThrottle = new Throttle(maxBytesPerSecond);
     sendThrottle = new Throttle(maxBytesPerSecond);
-    this.bandwidthScheduler = bandwidthScheduler;
+    this.sendWindow = sendWindow;
     for (int i = 0; i < WRITE_QUEUE_COUNT; i++) {
       writeQueues.add(
           diskScheduler.newBackgroundQueue(
@@ -55,8 +55,8 @@ public final class TransferService {
     }
   }
 
-  BandwidthScheduler getBandwidthScheduler() {
-    return bandwidthScheduler;
+  SendWindow getSendWindow() {
+    return sendWindow;
   }
 
   /** Returns the length of the rows in a frame: at most a second of the rate limit. */

@@ -77,7 +77,7 @@ final class HostedReplica implements Replica {
         new WalRaftLog(
             log,
             host.getMemory().sendReads(),
-            host.getBacklogReads()::submitRead,
+            new GroupBacklog(host, log.getGroupId()),
             this::wake,
             payload -> getStateMachine().hasClientWrite(payload));
     context = new ReplicaContext(host, this, log.getGroupId());

@@ -14,6 +14,8 @@ import io.lodestar.core.runtime.LatencyEstimate;
 import io.lodestar.raft.Message;
 import io.lodestar.raft.MessageCodec;
 import io.lodestar.raft.RaftOptions;
+import io.lodestar.server.network.BulkSender;
+import io.lodestar.server.network.TrafficClass;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayDeque;
@@ -167,6 +169,23 @@ final class OutboundLink implements ConnectionListener {
     if (connections != null) {
       connections.messages.addMessage(groupId, message);
     }
+  }
+
+  /** Runs {@code addMessages} and sends them, once the network has room for repair. */
+  void sendBacklog(BulkSender sender, int byteCount, Runnable addMessages) {
+    if (connections == null) {
+      addMessages.run();
+      return;
+    }
+    MessageSender messages = connections.messages;
+    sender.deferSend(
+        messages.getConnection(),
+        TrafficClass.REPAIR,
+        byteCount,
+        () -> {
+          addMessages.run();
+          messages.flushMessages();
+        });
   }
 
   void flushMessages(RetentionLimit retention) {

@@ -16,6 +16,8 @@ import io.lodestar.raft.Message.RecoveryRequest;
 import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
+import io.lodestar.server.network.BulkSender;
+import io.lodestar.server.network.SendWindow;
 import io.lodestar.server.replication.ReplicaQueue.Kind;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
@@ -68,6 +70,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ApplyQueue followerApplyQueue;
   private final ApplyDelay applyDelay;
   private final BacklogReads backlogReads;
+  private final BulkSender bulkSender;
   private final LongSupplier cpuDemandNanos;
   private final RoundRunner rounds;
   private final PacedTask readTask;
@@ -98,7 +101,8 @@ public final class RaftReplicaHost implements ReplicaHost {
       ShardIdentity identity,
       IntFunction<@Nullable NodeInfo> directory,
       ReplicationOptions options,
-      ReplicationMemory memory) {
+      ReplicationMemory memory,
+      SendWindow sendWindow) {
     this.memory = memory;
     this.loop = loop;
     this.wal = wal;
@@ -117,6 +121,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     applyDelay = new ApplyDelay(loop, this::scheduleApplying);
     readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
     backlogReads = new BacklogReads(loop);
+    bulkSender = sendWindow.getSender(loop);
     rounds =
         new RoundRunner(
             loop,
@@ -311,6 +316,10 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   int getNodeId() {
     return nodeId;
+  }
+
+  BulkSender getBulkSender() {
+    return bulkSender;
   }
 
   BacklogReads getBacklogReads() {

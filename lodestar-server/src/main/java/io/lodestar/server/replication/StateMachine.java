@@ -70,8 +70,8 @@ public interface StateMachine {
   }
 
   /**
-   * Returns a snapshot for a follower that needs entries before the log start, at an index between
-   * the log start and the applied index. Null sends the one last given to {@link
+   * Returns a snapshot for a follower that is empty or needs entries before the log start, at an
+   * index between the log start and the applied index. Null sends the one last given to {@link
    * Replica#compactLog} or {@link #installSnapshot}.
    */
   default @Nullable Snapshot createSnapshot() {

@@ -1,7 +1,5 @@
 package io.lodestar.server.replication;
 
-import io.lodestar.core.memory.MemoryAccount;
-import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.HardState;
@@ -93,19 +91,13 @@ final class StoredGroups {
       return;
     }
     if (GroupStateCodec.decodeTombstone(log.getHardState()) == null) {
-      var raftLog =
-          new WalRaftLog(
-              log, new MemoryGate(MemoryAccount.withFixedLimit(0)), _ -> {}, () -> {}, _ -> false);
-      List<Configuration> configurations = new ArrayList<>(raftLog.listConfigurations());
-      configurations.addFirst(raftLog.getStart().configuration());
+      HardState hardState = GroupStateCodec.decodeHardState(log.getHardState());
+      List<Configuration> configurations = new ArrayList<>(WalRaftLog.listConfigurations(log));
+      configurations.addFirst(WalRaftLog.decodeStart(log).configuration());
       Configuration latest = configurations.removeLast();
-      boolean isCommitted =
-          configurations.isEmpty() || raftLog.getHardState().commitIndex() >= latest.index();
+      boolean isCommitted = configurations.isEmpty() || hardState.commitIndex() >= latest.index();
       var tombstone =
-          new Tombstone(
-              raftLog.getHardState().term(),
-              isCommitted ? latest : configurations.getLast(),
-              latest);
+          new Tombstone(hardState.term(), isCommitted ? latest : configurations.getLast(), latest);
       log.setHardState(GroupStateCodec.encodeTombstone(tombstone));
     }
     if (log.getLastIndex() > 0) {

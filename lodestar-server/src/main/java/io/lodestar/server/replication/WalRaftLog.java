@@ -18,20 +18,20 @@ import org.jspecify.annotations.Nullable;
 final class WalRaftLog implements RaftLog {
   private final GroupLog log;
   private final MemoryGate reads;
-  private final Consumer<BacklogReads.Read> backlogReads;
+  private final GroupBacklog backlog;
   private final Runnable onEntriesLoaded;
   private final Predicate<byte[]> hasClientWrite;
 
   WalRaftLog(
       GroupLog log,
       MemoryGate reads,
-      Consumer<BacklogReads.Read> backlogReads,
+      GroupBacklog backlog,
       Runnable onEntriesLoaded,
       Predicate<byte[]> hasClientWrite) {
     this.hasClientWrite = hasClientWrite;
     this.reads = reads;
     this.log = log;
-    this.backlogReads = backlogReads;
+    this.backlog = backlog;
     this.onEntriesLoaded = onEntriesLoaded;
   }
 
@@ -53,6 +53,10 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public LogStart getStart() {
+    return decodeStart(log);
+  }
+
+  static LogStart decodeStart(GroupLog log) {
     return GroupStateCodec.decodeLogStart(
         log.getStartIndex(), log.getStartTerm(), log.getSnapshot());
   }
@@ -74,6 +78,10 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public List<Configuration> listConfigurations() {
+    return listConfigurations(log);
+  }
+
+  static List<Configuration> listConfigurations(GroupLog log) {
     return log.listControlEntries().stream()
         .filter(entry -> entry.type() == Entry.CONFIGURATION)
         .map(entry -> convertEntry(entry).decodeConfiguration())
@@ -88,25 +96,26 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public void loadEntries(
+      int nodeId,
       long fromIndex,
       int maxBytes,
       boolean isUrgent,
       BooleanSupplier isNeeded,
       Consumer<List<Entry>> callback) {
+    Consumer<List<Entry>> send =
+        entries -> {
+          callback.accept(entries);
+          onEntriesLoaded.run();
+        };
     if (isUrgent) {
-      readEntries(fromIndex, maxBytes, isNeeded, callback);
-      return;
+      readEntries(fromIndex, maxBytes, isNeeded, send);
+    } else {
+      backlog.loadEntries(
+          nodeId,
+          maxBytes,
+          (length, onRead) -> readEntries(fromIndex, length, isNeeded, onRead),
+          send);
     }
-    backlogReads.accept(
-        onDone ->
-            readEntries(
-                fromIndex,
-                maxBytes,
-                isNeeded,
-                entries -> {
-                  onDone.accept(entries.stream().mapToInt(entry -> entry.payload().length).sum());
-                  callback.accept(entries);
-                }));
   }
 
   private void readEntries(
@@ -123,7 +132,6 @@ final class WalRaftLog implements RaftLog {
                 maxBytes,
                 entries -> {
                   callback.accept(entries.stream().map(WalRaftLog::convertEntry).toList());
-                  onEntriesLoaded.run();
                   reads.release(byteCount);
                 }));
   }
@@ -132,6 +140,7 @@ final class WalRaftLog implements RaftLog {
   public void append(long index, Entry entry) {
     log.recordParticipation();
     log.append(index, entry.term(), entry.type(), entry.payload());
+    backlog.recordAppend(entry.payload().length);
     if (entry.type() == Entry.COMMAND && hasClientWrite.test(entry.payload())) {
       log.recordClientWrite();
     }

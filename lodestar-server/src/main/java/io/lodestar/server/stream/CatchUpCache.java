@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.network.TrafficClass;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -79,7 +80,7 @@ final class CatchUpCache {
           && reader.getTimestampMicros() - minTimestampMicros <= MAX_BUCKET_LEAD_MICROS) {
         BlockCache.Entry entry = logBlocks.findBlock(reader);
         // Even if only a part is needed, it aligns the reader with the blocks that follow.
-        if (entry != null && subscriber.offerBlock(entry.getBlock(), 1)) {
+        if (entry != null && subscriber.offerBlock(entry.getBlock(), 1, TrafficClass.CATCH_UP)) {
           hasSent = true;
           if (!canContinue.getAsBoolean()) {
             break;
@@ -112,7 +113,9 @@ final class CatchUpCache {
       SharedBlock block = entry.getBlock();
       if (block.timestampMicros - MAX_BUCKET_LEAD_MICROS > coverage.minUncoveredTimestampMicros()
           || !subscriber.offerBlock(
-              block, shouldReplay ? 1 : block.changeCount - block.changeCount / 8)) {
+              block,
+              shouldReplay ? 1 : block.changeCount - block.changeCount / 8,
+              TrafficClass.CATCH_UP)) {
         break;
       }
     }

@@ -12,6 +12,7 @@ import io.lodestar.core.stream.ChangeBlock;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames.EventType;
 import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.network.TrafficClass;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -190,9 +191,12 @@ final class CatchUpScheduler {
       List<BlockCache.Entry> entries =
           blocks.stream().map(block -> cache.getLogBlocks().addBlock(channel, block)).toList();
       if (!blocks.isEmpty()) {
-        cohort.getFirst().offerBlock(blocks.getFirst(), 1);
+        cohort.getFirst().offerBlock(blocks.getFirst(), 1, TrafficClass.CATCH_UP);
         if (entries.getFirst().isEvicted()) {
-          blocks.forEach(block -> cohort.forEach(subscriber -> subscriber.offerBlock(block, 1)));
+          blocks.forEach(
+              block ->
+                  cohort.forEach(
+                      subscriber -> subscriber.offerBlock(block, 1, TrafficClass.CATCH_UP)));
         }
       }
       for (Subscriber subscriber : cohort) {

@@ -4,6 +4,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.network.TrafficClass;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -154,7 +155,7 @@ final class Publisher {
           channel.getSubscribers(),
           block -> {
             cache.getLogBlocks().addBlock(channel, block);
-            subscribers.forEach(target -> target.offerBlock(block, 1));
+            subscribers.forEach(target -> target.offerBlock(block, 1, TrafficClass.LIVE_STREAM));
           });
     }
   }
@@ -197,7 +198,7 @@ final class Publisher {
         block -> {
           channel.recordPublication(block, cache.getPublishedBlocks().addBlock(channel, block));
           for (Subscriber subscriber : channel.getSubscribers()) {
-            subscriber.offerBlock(block, (block.changeCount + 1) / 2);
+            subscriber.offerBlock(block, (block.changeCount + 1) / 2, TrafficClass.LIVE_STREAM);
           }
         });
   }

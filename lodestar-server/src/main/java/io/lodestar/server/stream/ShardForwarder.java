@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +29,12 @@ final class ShardForwarder implements ChangelogListener {
 
   private record Watch(BucketFeed feed, Epoch epoch) {}
 
-  /** The backlog is no evidence: clients without credit keep their writes. */
-  private static final long DELAYED_COMMIT_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
-
-  private static final int BATCHES_PER_DELAY_CHECK = 8;
-
   private final EventLoop loop;
   private final RecentChanges recentChanges;
   private final StreamEndpoint endpoint;
   private final Long2ObjectOpenHashMap<Changelog> changelogs = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Watch> watches = new Long2ObjectOpenHashMap<>();
   private final Set<BucketFeed> feedsAwaitingElection = new HashSet<>();
-  private long batchCount;
 
   ShardForwarder(EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
     recentChanges = new RecentChanges(recentMemory);
@@ -79,10 +72,6 @@ final class ShardForwarder implements ChangelogListener {
     Watch watch = watches.get(changelog.getGroupId());
     if (watch == null) {
       return;
-    }
-    if (++batchCount % BATCHES_PER_DELAY_CHECK == 0
-        && changelog.readTime().micros() - batch.timestampMicros() > DELAYED_COMMIT_MICROS) {
-      endpoint.getBandwidthScheduler().recordCommitDelay(loop.getNanoTime());
     }
     if (watch.epoch().equals(changelog.getEpoch())) {
       endpoint

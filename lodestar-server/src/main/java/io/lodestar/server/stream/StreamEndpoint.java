@@ -9,9 +9,9 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.Multiplexer;
 import io.lodestar.core.stream.StreamFrames;
-import io.lodestar.server.network.BandwidthScheduler;
-import io.lodestar.server.network.PacedFlow;
-import io.lodestar.server.network.TrafficClass;
+import io.lodestar.server.network.BulkConnection;
+import io.lodestar.server.network.BulkSender;
+import io.lodestar.server.network.SendWindow;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -32,7 +32,7 @@ final class StreamEndpoint {
   private final FrameAssembler frameAssembler;
   private final Map<Channel.Key, Channel> channels = new HashMap<>();
   private final CatchUpScheduler catchUpScheduler;
-  private final BandwidthScheduler bandwidthScheduler;
+  private final BulkSender bulkSender;
   private final @Nullable ShardForwarder[] forwarders;
   private final int[] unansweredProbeCounts;
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
@@ -45,12 +45,12 @@ final class StreamEndpoint {
       Executor liveExecutor,
       Executor catchUpExecutor,
       Executor backfillExecutor,
-      BandwidthScheduler bandwidthScheduler,
+      SendWindow sendWindow,
       int shardCount,
       MemoryAccount cacheMemory,
       Compression compression) {
     this.loop = loop;
-    this.bandwidthScheduler = bandwidthScheduler;
+    bulkSender = sendWindow.getSender(loop);
     cache = new CatchUpCache(loop, cacheMemory);
     publisher =
         new Publisher(
@@ -80,10 +80,6 @@ final class StreamEndpoint {
 
   FrameAssembler getFrameAssembler() {
     return frameAssembler;
-  }
-
-  BandwidthScheduler getBandwidthScheduler() {
-    return bandwidthScheduler;
   }
 
   void addShard(int shardIndex, ShardForwarder forwarder) {
@@ -158,29 +154,27 @@ final class StreamEndpoint {
     }
   }
 
-  /** The subscriptions of one connection, which have one pacing rate. */
+  /** The subscriptions of one connection, which share its send queue. */
   private final class ReaderConnection {
     final Connection connection;
     final Multiplexer<Subscriber> multiplexer;
-    final PacedFlow flow;
+    final BulkConnection bulkConnection;
 
     ReaderConnection(Connection connection) {
       this.connection = connection;
       multiplexer = new Multiplexer<>(connection, this::addSubscriber);
-      flow = new PacedFlow(bandwidthScheduler, loop, connection, this::getTrafficClass);
+      bulkConnection = new BulkConnection(bulkSender, connection, this::resumeCatchUps);
     }
 
     private Subscriber addSubscriber(Multiplexer<Subscriber>.Sender sender) {
-      var subscriber = new Subscriber(StreamEndpoint.this, connection, sender, flow);
+      var subscriber = new Subscriber(StreamEndpoint.this, connection, sender, bulkConnection);
       subscribers.add(subscriber);
       scheduleHeartbeat();
       return subscriber;
     }
 
-    private TrafficClass getTrafficClass() {
-      return multiplexer.listListeners().stream().anyMatch(Subscriber::isLagging)
-          ? TrafficClass.CATCH_UP
-          : TrafficClass.LIVE_STREAM;
+    private void resumeCatchUps() {
+      multiplexer.listListeners().forEach(Subscriber::requestCatchUp);
     }
   }
 }

@@ -15,7 +15,8 @@ import io.lodestar.core.runtime.SharedFrame;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.Multiplexer;
 import io.lodestar.core.stream.StreamFrames;
-import io.lodestar.server.network.PacedFlow;
+import io.lodestar.server.network.BulkConnection;
+import io.lodestar.server.network.TrafficClass;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,7 +41,7 @@ final class Subscriber implements ConnectionListener {
   private final StreamEndpoint endpoint;
   private final Connection connection;
   private final Multiplexer<Subscriber>.Sender sender;
-  private final PacedFlow flow;
+  private final BulkConnection bulkConnection;
   private final Int2ObjectLinkedOpenHashMap<BucketReader> readers =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -66,11 +67,11 @@ final class Subscriber implements ConnectionListener {
       StreamEndpoint endpoint,
       Connection connection,
       Multiplexer<Subscriber>.Sender sender,
-      PacedFlow flow) {
+      BulkConnection bulkConnection) {
     this.endpoint = endpoint;
     this.connection = connection;
     this.sender = sender;
-    this.flow = flow;
+    this.bulkConnection = bulkConnection;
   }
 
   @Override
@@ -146,7 +147,7 @@ final class Subscriber implements ConnectionListener {
    * Sends a block if it has {@code minChangeCount} changes that continue this subscriber's offsets.
    */
   @CanIgnoreReturnValue
-  boolean offerBlock(SharedBlock block, long minChangeCount) {
+  boolean offerBlock(SharedBlock block, long minChangeCount, TrafficClass trafficClass) {
     if (!canSend() || !block.hasColumns(getProjection())) {
       return false;
     }
@@ -166,7 +167,7 @@ final class Subscriber implements ConnectionListener {
     if (changeCount < block.changeCount) {
       sendSelection(ranges, continued);
     }
-    sendBlock(block);
+    sendBlock(block, trafficClass);
     for (int i = 0; i < continued.length; i++) {
       BucketReader reader = continued[i];
       if (reader != null) {
@@ -245,6 +246,11 @@ final class Subscriber implements ConnectionListener {
   }
 
   private void catchUp() {
+    if (bulkConnection.isHoldingBackgroundFrame()) {
+      // Live blocks wait behind those of a catch-up, so the connection holds one turn at most.
+      catchUpPending = false;
+      return;
+    }
     long minCreditBytes = creditBytes - MAX_BYTES_PER_TURN;
     long maxBlockCount = sentBlockCount + MAX_BLOCKS_PER_TURN;
     BooleanSupplier canContinue =
@@ -288,7 +294,7 @@ final class Subscriber implements ConnectionListener {
     sender.selectSubscription().send(StreamFrames.encodeSelection(selection));
   }
 
-  private void sendBlock(SharedBlock block) {
+  private void sendBlock(SharedBlock block, TrafficClass trafficClass) {
     if (block.schema.getColumnCount() > announcedColumnCount) {
       announcedColumnCount = block.schema.getColumnCount();
       sender.selectSubscription().send(StreamFrames.encodeSchema(block.schema));
@@ -297,9 +303,10 @@ final class Subscriber implements ConnectionListener {
         endpoint.getFrameAssembler().assembleFrame(block, getProjection(), connection);
     creditBytes -= frame.getLength();
     sentBlockCount++;
-    flow.startSampling();
     sentSinceHeartbeat = true;
-    sender.selectSubscription().send(frame);
+    Connection selected = sender.selectSubscription();
+    bulkConnection.holdNextFrame(trafficClass, frame.getLength());
+    selected.send(frame);
   }
 
   private void addBucket(OffsetRange range) {

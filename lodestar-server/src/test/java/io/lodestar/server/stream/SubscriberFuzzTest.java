@@ -11,7 +11,7 @@ import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
-import io.lodestar.server.network.BandwidthScheduler;
+import io.lodestar.server.network.SendWindow;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +33,7 @@ class SubscriberFuzzTest {
             loop,
             loop,
             loop,
-            new BandwidthScheduler(),
+            new SendWindow(),
             1,
             MemoryAccount.withFixedLimit(1 << 20),
             Compression.LZ4);

@@ -40,9 +40,7 @@ final class SimulatedConnection implements Connection {
   private @Nullable SimulatedConnection peer;
 
   private long queuedBytes;
-  private long sentByteCount;
-  private long sentFrameCount;
-  private long lostFrameCount;
+  private long acknowledgedByteCount;
   private @Nullable BorrowingReceiver borrowingReceiver;
   private long receivedByteCount;
   private boolean writable = true;
@@ -120,19 +118,27 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public @Nullable PathStatistics readPathStatistics() {
-    return closed
-        ? null
-        : new PathStatistics(
-            sender.getQueueingDelayNanos(),
-            sentByteCount + sender.getPartialByteCount(),
-            sentFrameCount + sentByteCount / SimulatedSender.SEGMENT_BYTES,
-            lostFrameCount);
+  public long getSentByteCount() {
+    return sender.getSentByteCount();
   }
 
   @Override
-  public void setPacingRate(long bytesPerSecond) {
-    sender.setPacingRate(bytesPerSecond);
+  public void setSendLimit(long byteCount) {
+    if (!closed) {
+      sender.setLimit(byteCount);
+    }
+  }
+
+  @Override
+  public @Nullable SendProgress readSendProgress() {
+    if (closed) {
+      return null;
+    }
+    if (isPathOpen()) {
+      acknowledgedByteCount = sender.getAcknowledgedByteCount();
+    }
+    long blockedByteCount = sender.getAcknowledgedByteCount() - acknowledgedByteCount;
+    return new SendProgress(acknowledgedByteCount, sender.getUnsentByteCount() + blockedByteCount);
   }
 
   @Override
@@ -221,23 +227,26 @@ final class SimulatedConnection implements Connection {
   }
 
   private void addPacket(byte @Nullable [] frame) {
+    if (frame == null) {
+      sender.setLimit(Long.MAX_VALUE);
+    }
     sender.transmit(frame == null ? 0 : frame.length, () -> addSentPacket(frame));
   }
 
   /** A part of a frame has left. */
   private void reportProgress() {
-    if (peer != null && stallCount == 0 && process.getHost().canReach(peer.process.getHost())) {
-      peer.receivedByteCount++;
+    if (isPathOpen()) {
+      requireNonNull(peer).receivedByteCount++;
     }
   }
 
+  private boolean isPathOpen() {
+    return peer != null && stallCount == 0 && process.getHost().canReach(peer.process.getHost());
+  }
+
   private void addSentPacket(byte @Nullable [] frame) {
-    long initialLostCount = network.getLostFrameCount();
     long delayNanos = frame == null ? 0 : process.getHost().frameDelayNanos.applyAsLong(frame);
     packets.add(new Packet(network.drawArrivalNanos() + delayNanos, frame));
-    lostFrameCount += network.getLostFrameCount() - initialLostCount;
-    sentByteCount += frame == null ? 0 : frame.length;
-    sentFrameCount++;
     startDelivery();
   }
 

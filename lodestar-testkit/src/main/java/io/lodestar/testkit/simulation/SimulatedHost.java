@@ -29,11 +29,17 @@ public final class SimulatedHost {
   /** When the last queued byte will have left the link. */
   long linkIdleNanos;
 
+  long sentByteCount;
+
   private long maxIoNanos = DEFAULT_IO_LATENCY.toNanos();
   private long slowIoEndNanos;
 
   SimulatedHost(String name) {
     this.name = name;
+  }
+
+  public String getName() {
+    return name;
   }
 
   /** Sets the wall clock's distance from the true time. */
@@ -57,6 +63,11 @@ public final class SimulatedHost {
   /** Limits what all connections of this host send together; {@link Long#MAX_VALUE} does not. */
   public void setLinkRate(long bytesPerSecond) {
     linkRate = bytesPerSecond;
+  }
+
+  /** Returns the length of all frames that have left this host. */
+  public long getSentByteCount() {
+    return sentByteCount;
   }
 
   public void resetIoLatency() {

@@ -53,7 +53,6 @@ public final class SimulatedNetwork {
   private long maxLatencyNanos = 200_000;
   private double lossProbability;
   private long frameCount;
-  private long lostFrameCount;
   private int openSharedFrameCount;
   private FrameFilter frameFilter = FrameFilter.NONE;
 
@@ -227,14 +226,14 @@ public final class SimulatedNetwork {
     blockedConnections.add(connection);
   }
 
-  long getLostFrameCount() {
-    return lostFrameCount;
+  /** Returns the mean, without losses. */
+  long getRoundTripNanos() {
+    return maxLatencyNanos * 5 / 4;
   }
 
   long drawArrivalNanos() {
     frameCount++;
     boolean lost = lossProbability > 0 && random.nextDouble() < lossProbability;
-    lostFrameCount += lost ? 1 : 0;
     return simulation.getNanoTime()
         + random.nextLong(maxLatencyNanos / 4, maxLatencyNanos)
         + (lost ? RETRANSMISSION_NANOS : 0);

@@ -11,6 +11,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.raft.Placement;
+import io.lodestar.server.network.SendWindow;
 import io.lodestar.server.replication.RaftReplicaHost;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
@@ -136,7 +137,8 @@ final class HostCluster {
               new ShardIdentity(new UUID(1, 2), info, 0),
               id -> servers.get(id - 1).info,
               ReplicationOptions.DEFAULT,
-              ReplicationMemory.withFixedLimit(64 << 20));
+              ReplicationMemory.withFixedLimit(64 << 20),
+              new SendWindow());
       process
           .getNetwork()
           .listen(

@@ -19,14 +19,23 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
-/** One writer at a fixed rate, and readers with a client each, on three simulated nodes. */
+/** One writer at a fixed rate, and readers with a client each, on simulated nodes. */
 final class StreamLoad {
   private static final Duration STEP = Duration.ofMillis(10);
+
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "memory.budget", "800MiB",
+          "wal.retained-size", "256MiB",
+          "tiering.interval", "5min",
+          "balance.leader-delay", "2s");
 
   /** The longest latencies of a period, in milliseconds. Unanswered writes count too. */
   record Latencies(long writeMillis, long deliveryMillis) {}
@@ -36,6 +45,9 @@ final class StreamLoad {
   final Simulation simulation;
   final SimulatedCluster cluster;
   final List<SimulatedProcess> readerProcesses = new ArrayList<>();
+
+  /** The readers whose deliveries count for {@link Latencies}, by index. */
+  IntPredicate measuredReaders = _ -> true;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Table table;
@@ -50,18 +62,23 @@ final class StreamLoad {
   private final List<BitSet> deliveredIds = new ArrayList<>();
 
   StreamLoad(long seed, int bucketCount, int readerCount, int writesPerStep, int dataLength) {
+    this(seed, 3, Map.of(), bucketCount, readerCount, writesPerStep, dataLength);
+  }
+
+  StreamLoad(
+      long seed,
+      int nodeCount,
+      Map<String, String> overrides,
+      int bucketCount,
+      int readerCount,
+      int writesPerStep,
+      int dataLength) {
     this.writesPerStep = writesPerStep;
     this.dataLength = dataLength;
     simulation = new Simulation(seed);
-    cluster =
-        new SimulatedCluster(
-            simulation,
-            3,
-            Map.of(
-                "memory.budget", "800MiB",
-                "wal.retained-size", "256MiB",
-                "tiering.interval", "5min",
-                "balance.leader-delay", "2s"));
+    var settings = new HashMap<>(SETTINGS);
+    settings.putAll(overrides);
+    cluster = new SimulatedCluster(simulation, nodeCount, settings);
     var spec =
         TableSpec.of("t", Schema.parse("id BIGINT, data BYTES", "id")).withBucketCount(bucketCount);
     table = await(startClient().client().createTableAsync(spec));
@@ -77,7 +94,12 @@ final class StreamLoad {
   }
 
   SimulatedNode findLeader() {
-    return cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow();
+    return cluster.findLeader(getGroupId()).orElseThrow();
+  }
+
+  /** Returns that of the first bucket. */
+  long getGroupId() {
+    return table.getInfo().getGroupId(0);
   }
 
   @CanIgnoreReturnValue
@@ -95,7 +117,8 @@ final class StreamLoad {
           write -> assertThat(write.result().isCompletedExceptionally()).isFalse());
       pendingWrites.removeIf(write -> write.result().isDone());
       for (int index = 0; index < streams.size(); index++) {
-        deliveryNanos = Math.max(deliveryNanos, drainStream(index));
+        long ageNanos = drainStream(index);
+        deliveryNanos = Math.max(deliveryNanos, measuredReaders.test(index) ? ageNanos : 0);
       }
     }
     return new Latencies(writeNanos / 1_000_000, deliveryNanos / 1_000_000);

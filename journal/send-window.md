@@ -1,0 +1,1 @@
+# A send window in place of a congestion controller
