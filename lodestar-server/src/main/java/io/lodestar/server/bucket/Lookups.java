@@ -138,9 +138,12 @@ final class Lookups {
 
     @Override
     public void onFailure(Throwable cause) {
-      if (!isExpired()) {
-        refuseUnreadable(cause);
-      } else if (readingLookups.remove(this)) {
+      refuseUnreadable(cause);
+    }
+
+    @Override
+    public void onExpired() {
+      if (readingLookups.remove(this)) {
         context.lookupMetrics().countExpiry();
         refuse(Refusal.EXPIRED, "");
       }

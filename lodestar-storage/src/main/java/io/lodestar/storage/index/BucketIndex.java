@@ -2,7 +2,6 @@ package io.lodestar.storage.index;
 
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea;
-import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +65,13 @@ public interface BucketIndex {
 
     /**
      * Returns whether the row is no longer needed. Any thread may call it, just before the disk
-     * would be read. If it is true, {@link #onFailure} gets a {@link CancellationException}.
+     * would be read. If it is true, {@link #onExpired} ends the read.
      */
     default boolean isExpired() {
       return false;
     }
+
+    default void onExpired() {}
   }
 
   /** Returns the state of the last durable flush, or null if the index is new, cleared or lost. */

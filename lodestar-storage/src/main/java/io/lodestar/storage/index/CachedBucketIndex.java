@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class CachedBucketIndex implements BucketIndex {
   private static final byte[] NO_BYTES = new byte[0];
   private static final int MAX_PRELOAD_COUNT = 64;
-  private static final CancellationException EXPIRY =
-      new CancellationException("the read has expired");
 
   /** The fixed cost of a flush and a merge, in rows that a scan skips in the same time. */
   private static final long MIN_SKIPPED_ROW_COUNT = 100_000;
@@ -578,7 +575,11 @@ final class CachedBucketIndex implements BucketIndex {
         preloads.remove(sortKey, this);
         receiver = IGNORING_CALLBACK;
       }
-      Throwable cause = skipped ? EXPIRY : findFailure(invalidationCountAtStart);
+      if (skipped) {
+        receiver.onExpired();
+        return;
+      }
+      Throwable cause = findFailure(invalidationCountAtStart);
       if (cause != null) {
         receiver.onFailure(cause);
         return;

@@ -201,7 +201,7 @@ abstract class BucketQueue {
    * timeout, since it then waits for a leader and not behind other requests.
    */
   final boolean isTooLateToSend(Request request, long nowNanos) {
-    return failureCount == 0 && !awaitingRoute
+    return (failureCount == 0 && !awaitingRoute)
         ? request.isInReserve(nowNanos)
         : request.isExpired(nowNanos);
   }

@@ -1,11 +1,14 @@
 package io.lodestar.client.internal.dispatch;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -23,7 +26,7 @@ final class BufferBudget {
   private final int capacityBytes;
   private final int sharedBytes;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition isEmpty = lock.newCondition();
+  private final List<CountDownLatch> emptinessLatches = new ArrayList<>();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private long usedBytes;
 
@@ -55,6 +58,7 @@ final class BufferBudget {
   }
 
   /** Waits up to {@code timeoutNanos}, until the first of {@code requests} is likely to fit. */
+  @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
   void awaitSpace(List<Request> requests, long timeoutNanos) throws InterruptedException {
     var waiter = new Waiter(requests.get(0), sumCosts(requests), lock.newCondition());
     lock.lock();
@@ -81,7 +85,7 @@ final class BufferBudget {
         waiters.stream().filter(this::hasSpace).forEach(waiter -> waiter.hasSpace().signal());
       }
       if (usedBytes == 0) {
-        isEmpty.signalAll();
+        emptinessLatches.forEach(CountDownLatch::countDown);
       }
     } finally {
       lock.unlock();
@@ -90,23 +94,17 @@ final class BufferBudget {
 
   /** Waits up to {@code timeoutNanos} for all requests to be released. Interrupts are deferred. */
   void awaitEmpty(long timeoutNanos) {
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
-    boolean wasInterrupted = false;
+    var latch = new CountDownLatch(1);
     lock.lock();
     try {
-      while (usedBytes > 0 && deadlineNanos - System.nanoTime() > 0) {
-        try {
-          long unused = isEmpty.awaitNanos(deadlineNanos - System.nanoTime());
-        } catch (InterruptedException e) {
-          wasInterrupted = true;
-        }
+      if (usedBytes == 0) {
+        return;
       }
+      emptinessLatches.add(latch);
     } finally {
       lock.unlock();
-      if (wasInterrupted) {
-        Thread.currentThread().interrupt();
-      }
     }
+    boolean unused = Uninterruptibles.awaitUninterruptibly(latch, Duration.ofNanos(timeoutNanos));
   }
 
   private List<Request> acquireEach(
