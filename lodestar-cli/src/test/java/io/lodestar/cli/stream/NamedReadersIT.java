@@ -10,6 +10,9 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.internal.query.ChangeQuery;
+import io.lodestar.client.internal.query.ResultSink;
+import io.lodestar.client.internal.query.ScanAdmission;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,6 +74,49 @@ class NamedReadersIT {
       assertThat(runCommand("changes", "small", "--reader=job", "--commit=printed").getLines())
           .isEmpty();
     }
+  }
+
+  @Test
+  void followerOutlivesALateCommitOfItsPredecessorButNotAFence(@TempDir Path directory) {
+    try (var cluster = ProcessCluster.start(directory, ProcessCluster.createTestSpec(1));
+        var client = Lodestar.connectToCluster(cluster.getServers())) {
+      createSmallTable(client);
+      Table table = client.openTable("small");
+      NamedReaders readers = table.getReaders();
+
+      readAfterResuming(table, "late", () -> readers.commitOffsets("late", Map.of(0, 2L)));
+
+      assertThat(readers.findOffsets("late").getOffset(0)).isEqualTo(3);
+      assertThatThrownBy(
+              () -> readAfterResuming(table, "fenced", () -> readers.startGeneration("fenced")))
+          .hasMessageContaining("the request is from generation 0");
+    }
+  }
+
+  /** Reads as {@code --commit printed} does, and runs {@code edit} before the first commit. */
+  private static void readAfterResuming(Table table, String readerName, Runnable edit) {
+    var sink =
+        new ResultSink() {
+          @Override
+          public void begin(List<String> fieldNames) {
+            edit.run();
+          }
+
+          @Override
+          public void accept(Object[] values) {}
+
+          @Override
+          public void checkpoint(Supplier<String> position) {}
+        };
+    new ChangeQuery(
+            "earliest",
+            null,
+            false,
+            null,
+            readerName,
+            /* commitsOffsets= */ true,
+            /* includesExpired= */ false)
+        .run(table, sink, ScanAdmission.WHOLE_PROCESS);
   }
 
   private void assertCommitIsRefused(String position, String expectedMessage) {

@@ -7,6 +7,7 @@ import io.lodestar.client.Assignment;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TestCluster;
 import io.lodestar.flink.source.FetchedBatch.Element;
@@ -14,11 +15,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,14 +57,32 @@ class BucketFetcherIT {
       assertThat(histories).hasSize(ROW_COUNT);
       assertThat(Set.copyOf(histories.values())).containsExactly(List.of("+I2", "+U3"));
       assertThat(LodestarSource.forChanges(binding, StartupMode.LATEST).planSplits())
-          .extracting(BucketSplit::position)
-          .containsExactlyElementsOf(splits.values().stream().map(BucketSplit::position).toList());
+          .extracting(split -> List.of(split.position(), (long) split.term()))
+          .containsExactlyElementsOf(
+              splits.values().stream()
+                  .map(split -> List.of(split.position(), (long) split.term()))
+                  .toList());
+
+      Map<Integer, BucketSplit> diverged = new TreeMap<>(splits);
+      diverged.replaceAll(
+          (bucket, split) -> split.withPosition(split.epoch(), split.term() ^ 1, split.position()));
+      assertThatThrownBy(() -> fetchElements(binding, diverged, 1, histories))
+          .hasMessageContaining("has another change at offset");
 
       cluster.client.getAdmin().dropTable("t");
       cluster.createTable("t", "id INT, stock BIGINT", "id");
       assertThatThrownBy(() -> fetchElements(binding, splits, 1, histories))
           .hasMessageContaining("was created again");
     }
+  }
+
+  @Test
+  void splitOfRelease030HasNoTerm() throws IOException {
+    var uuid = new UUID(0, 0);
+    byte[] version4 = HexFormat.of().parseHex("00".repeat(16) + "0301090705");
+
+    assertThat(CheckpointSerializers.SPLIT.deserialize(4, version4))
+        .isEqualTo(new BucketSplit(uuid, 3, 1, TermLog.UNKNOWN, 9, 7, 5));
   }
 
   private static void fetchElements(

@@ -108,7 +108,10 @@ final class BucketReader {
   /** Removes the bucket from the subscription, and tells the client why. */
   void release(EventType reason, long value) {
     if (!removed) {
-      subscriber.sendEvent(new StreamFrames.BucketEvent(bucket, reason, value, 0));
+      // The client has got the terms of the changes only up to the feed's end.
+      long sentValue =
+          reason == EventType.IN_HISTORY ? Math.min(value, feed.getEndOffset()) : value;
+      subscriber.sendEvent(new StreamFrames.BucketEvent(bucket, reason, sentValue, 0));
       remove();
     }
   }

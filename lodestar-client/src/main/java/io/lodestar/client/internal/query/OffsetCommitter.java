@@ -2,10 +2,13 @@ package io.lodestar.client.internal.query;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.stream.NamedReaderClient;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.TablePosition;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +36,41 @@ final class OffsetCommitter {
         committedOffsets == null
             || stream.isFinished()
             || nowNanos - lastCommitNanos >= INTERVAL_NANOS;
-    if (readerName != null && isDue && !stream.getPositions().equals(committedOffsets)) {
+    if (readerName != null && isDue) {
+      TablePosition position = stream.getPositions();
+      if (!position.equals(committedOffsets)) {
+        commitPosition(readerName, position);
+        committedOffsets = position;
+        lastCommitNanos = nowNanos;
+      }
+    }
+  }
+
+  /** A killed predecessor's last commit can apply after this stream has resumed below it. */
+  private void commitPosition(String name, TablePosition position) {
+    try {
       if (committedOffsets == null) {
         // No leader may have seen the start offsets yet.
-        table.getReaders().commitOffsets(readerName, stream.getPositions());
+        table.getReaders().commitOffsets(name, position);
       } else {
-        new NamedReaderClient(getContext(table)).commitProgress(readerName, stream.getPositions());
+        new NamedReaderClient(getContext(table)).commitProgress(name, position);
       }
-      committedOffsets = stream.getPositions();
-      lastCommitNanos = nowNanos;
+    } catch (LodestarException e) {
+      if (e.getCode() != ErrorCode.FAILED_PRECONDITION) {
+        throw e;
+      }
+      TablePosition stored = table.getReaders().findOffsets(name);
+      List<Integer> advancingBuckets =
+          position.getBuckets().stream()
+              .filter(
+                  bucket ->
+                      position.getOffset(bucket) >= stored.getOffsets().getOrDefault(bucket, 0L))
+              .toList();
+      if (stored.getGeneration() != position.getGeneration()
+          || advancingBuckets.equals(position.getBuckets())) {
+        throw e;
+      }
+      commitPosition(name, position.selectBuckets(advancingBuckets));
     }
   }
 }
