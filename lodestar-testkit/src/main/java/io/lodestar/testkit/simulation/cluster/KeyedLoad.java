@@ -38,8 +38,6 @@ import java.util.concurrent.CompletableFuture;
  * failed guards that a second evaluation would pass.
  */
 public final class KeyedLoad {
-  /** The cluster's {@code session.timeout}. */
-  public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(50);
 
   private static final String TABLE_NAME = "keyed";
   private static final List<Integer> BUCKETS = List.of(0, 1);
@@ -47,6 +45,7 @@ public final class KeyedLoad {
   private static final NumericField<Long> KEY = Field.ofLong("write_key");
 
   private final SimulatedCluster cluster;
+  private final Duration sessionTimeout;
   private final Simulation simulation;
   private final SplittableRandom random;
   private final TimedKeys keys;
@@ -56,11 +55,13 @@ public final class KeyedLoad {
   private final List<Long> creationNanos = new ArrayList<>();
 
   private boolean clocksMayBeBehind;
+  private int expiredAttemptCount;
   private int pendingCount;
   private boolean stopped;
 
-  /** Creates the table and starts the load. */
-  public KeyedLoad(SimulatedCluster cluster) {
+  /** Creates the table and starts the load. {@code sessionTimeout} is the cluster's. */
+  public KeyedLoad(SimulatedCluster cluster, Duration sessionTimeout) {
+    this.sessionTimeout = sessionTimeout;
     this.cluster = cluster;
     simulation = cluster.getSimulation();
     keys = new TimedKeys(simulation::getTrueTimeMicros);
@@ -75,6 +76,11 @@ public final class KeyedLoad {
 
   public IdempotencyChecker getChecker() {
     return checker;
+  }
+
+  /** Returns how many attempts got an unknown outcome after their key's retention. */
+  public int getExpiredAttemptCount() {
+    return expiredAttemptCount;
   }
 
   /** Ends the load, repeats every key once more, and compares the results with the changelog. */
@@ -111,7 +117,7 @@ public final class KeyedLoad {
   }
 
   private boolean mayHaveExpired(int key) {
-    return simulation.getNanoTime() - creationNanos.get(key) >= SESSION_TIMEOUT.toNanos();
+    return simulation.getNanoTime() - creationNanos.get(key) >= sessionTimeout.toNanos();
   }
 
   private int addKey() {
@@ -142,8 +148,12 @@ public final class KeyedLoad {
               pendingCount--;
               if (failure == null) {
                 checker.recordResult(key, result, startNanos, simulation.getNanoTime());
-              } else if (isLostKeyRefusal(failure) && !mayHaveExpired(key)) {
-                checker.recordLostKeyRefusal(key);
+              } else if (isLostKeyRefusal(failure)) {
+                if (mayHaveExpired(key)) {
+                  expiredAttemptCount++;
+                } else {
+                  checker.recordLostKeyRefusal(key);
+                }
               }
             });
   }

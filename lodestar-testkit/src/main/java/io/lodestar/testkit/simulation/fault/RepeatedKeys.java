@@ -23,8 +23,10 @@ import java.util.SplittableRandom;
  * of a majority.
  */
 final class RepeatedKeys {
+  private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(50);
+
   static final Map<String, String> SETTINGS =
-      Map.of("session.timeout", KeyedLoad.SESSION_TIMEOUT.toSeconds() + "s");
+      Map.of("session.timeout", SESSION_TIMEOUT.toSeconds() + "s");
 
   private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(2);
   private static final List<FaultKind> EXTRA_FAULTS =
@@ -56,7 +58,7 @@ final class RepeatedKeys {
     this.workload = workload;
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
-    keyedLoad = new KeyedLoad(cluster);
+    keyedLoad = new KeyedLoad(cluster, SESSION_TIMEOUT);
     load = new RandomLoad(simulation, workload, shape);
   }
 
