@@ -5,6 +5,7 @@ import static io.lodestar.cli.output.ResultPrinter.ABSENT;
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.CommandException;
 import io.lodestar.cli.StandardStreams;
+import io.lodestar.cli.load.DebeziumEvents;
 import io.lodestar.cli.output.OutputClosedException;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.client.Lodestar;
@@ -41,7 +42,8 @@ import picocli.CommandLine.Parameters;
 public final class WriteCommand implements Callable<Integer> {
   enum InputFormat {
     OPERATIONS,
-    CHANGES
+    CHANGES,
+    DEBEZIUM
   }
 
   @Parameters(paramLabel = "NAME", description = "The table.")
@@ -49,9 +51,9 @@ public final class WriteCommand implements Callable<Integer> {
 
   @Option(
       names = "--input-format",
-      paramLabel = "operations|changes",
+      paramLabel = "operations|changes|debezium",
       description =
-          "operations (the default), or changes, which applies the JSON lines of 'lodestar changes'.")
+          "operations (the default); changes, the JSON lines of 'lodestar changes'; or debezium, Debezium's JSON events.")
   private InputFormat inputFormat = InputFormat.OPERATIONS;
 
   @Mixin private ClientOptions clientOptions = new ClientOptions();
@@ -75,6 +77,7 @@ public final class WriteCommand implements Callable<Integer> {
 
   private static final class WriteHandler implements RequestPipeline.Handler {
     private final WriteSequencer sequencer = new WriteSequencer();
+    private final DebeziumEvents events = new DebeziumEvents();
     private final InputFormat format;
 
     WriteHandler(InputFormat format) {
@@ -113,6 +116,12 @@ public final class WriteCommand implements Callable<Integer> {
         case CHANGES -> {
           ByteWriter write = parser.parseChange(json, offset, length);
           yield write == null ? null : new JsonRequestParser.KeyedOperation(write, null);
+        }
+        case DEBEZIUM -> {
+          byte[] operation = events.convertEvent(parser.getSchema(), json, offset, length);
+          yield operation == null
+              ? null
+              : parser.parseKeyedOperation(operation, 0, operation.length);
         }
       };
     }

@@ -86,6 +86,27 @@ class KafkaGatewayIT {
   }
 
   @Test
+  void writeAppliesTheEnvelopesToAnotherTable() {
+    new ItemWriter(fixture, "copy");
+    try (var consumer = fixture.newConsumer(Map.of())) {
+      consumer.assign(listPartitions("items.changes", BUCKET_COUNT));
+      List<ReceivedRecord> records = pollRecords(consumer, fixture.listChanges("items").size());
+
+      CliRun.run(
+              String.join("\n", records.stream().map(ReceivedRecord::value).toList()),
+              "write",
+              "copy",
+              "--input-format=debezium",
+              "--server=" + fixture.cluster.getServers())
+          .expectExitCode(0);
+    }
+
+    assertThat(fixture.runCommand("scan", "copy").getLines())
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(fixture.runCommand("scan", "items").getLines());
+  }
+
+  @Test
   void seeksToOffsetsAndTimes() {
     var partition = new TopicPartition("items", 2);
     List<ReceivedRecord> expected =
