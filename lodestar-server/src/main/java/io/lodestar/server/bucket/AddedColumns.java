@@ -5,10 +5,13 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.log.AppliedEntry;
 import io.lodestar.server.bucket.log.BucketStateModule;
 import io.lodestar.server.bucket.log.Entries;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The columns that the log has added to the table's initial ones. */
@@ -21,6 +24,16 @@ final class AddedColumns implements BucketStateModule {
 
   List<Column> getColumns() {
     return columns;
+  }
+
+  TableInfo widenTable(TableInfo table) {
+    Schema schema = table.schema();
+    if (table.initialColumnCount() + columns.size() <= schema.getColumnCount()) {
+      return table;
+    }
+    List<Column> all = new ArrayList<>(schema.getColumns().subList(0, table.initialColumnCount()));
+    all.addAll(columns);
+    return table.withSchema(new Schema(all, schema.getPrimaryKey(), schema.getBucketKey()));
   }
 
   @Override

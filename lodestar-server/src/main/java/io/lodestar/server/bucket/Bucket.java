@@ -1,22 +1,16 @@
 package io.lodestar.server.bucket;
 
-import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.change.ChangeBatch;
-import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Snapshot;
 import io.lodestar.server.bucket.epoch.Epoch;
-import io.lodestar.server.bucket.idempotency.KeyExporter;
-import io.lodestar.server.bucket.idempotency.KeyPages;
-import io.lodestar.server.bucket.idempotency.KeyStore;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.bucket.request.Responder;
@@ -26,10 +20,7 @@ import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a bucket. It applies committed entries to the log state, the index and the
- * listeners, and passes requests to its {@link BucketLeader} and its {@link Lookups}.
+ * listeners, and passes requests to its {@link BucketLeader} and its {@link Lookups}. {@link
+ * Leadership} follows its role, and {@link StateStore} keeps its state durable.
  */
 public final class Bucket implements StateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
@@ -55,8 +47,7 @@ public final class Bucket implements StateMachine {
 
     @Override
     public void onStateDurable(byte[] durableState) {
-      flushedIndex = LogState.readPosition(new ByteReader(durableState)).index();
-      keyStore.setSuspended(false);
+      stateStore.recordFlush(durableState);
       rows.discardObsoleteStagingArea();
     }
 
@@ -74,28 +65,45 @@ public final class Bucket implements StateMachine {
     }
   }
 
+  private final class LeadershipListener implements Leadership.Listener {
+    @Override
+    public BucketLeader createLeader() {
+      return new BucketLeader(
+          context, replica, state, stateStore.getKeyStore(), rows, table, bucket);
+    }
+
+    @Override
+    public void onLeaderStarted(boolean hasKnownLeader) {
+      rows.getIndex().setFollower(false);
+      lagMeter.markLeadershipStart();
+      historyGuard.onLeadershipGained(hasKnownLeader);
+      proposeMissingDropRecord();
+      context.listener().onLeadershipChange(changelog);
+    }
+
+    @Override
+    public void onLeaderStopped() {
+      lookups.onLeadershipLost();
+      rows.getIndex().setFollower(true);
+      context.listener().onLeadershipChange(changelog);
+    }
+  }
+
   private final BucketContext context;
   private final int bucket;
   private final Replica replica;
   private final Changelog changelog;
   private final BucketRows rows;
-  private final KeyPages keyPages;
-  private final KeyStore keyStore;
-  private final KeyExporter keyExporter;
+  private final StateStore stateStore;
+  private final Leadership leadership;
+  private final IndexSpaceWaiter indexSpace;
   private final Lookups lookups;
   private final HistoryLagMeter lagMeter;
-  private final ElectionQueue electionQueue;
   private final HistoryGuard historyGuard;
   private TableInfo table;
   private LogState state;
   private HotLog hotLog;
-  private @Nullable BucketLeader leader;
   private long lookupCount;
-  private long earlierIneffectiveWriteCount;
-  private @Nullable EpochStarter epochStarter;
-
-  /** The last entry that a restart need not replay. */
-  private long flushedIndex;
 
   /** Set permanently when an entry does not continue this replica's checksum. */
   private boolean diverged;
@@ -103,10 +111,6 @@ public final class Bucket implements StateMachine {
   /** Set permanently once the metadata or the log says that the table was dropped. */
   private boolean dropped;
 
-  /** Whether this replica has led or followed since it started. */
-  private boolean hasKnownLeader;
-
-  private boolean awaitingIndexSpace;
   private boolean closed;
 
   public Bucket(BucketContext context, TableInfo table, int bucket, Replica replica) {
@@ -114,47 +118,16 @@ public final class Bucket implements StateMachine {
     this.table = table;
     this.bucket = bucket;
     this.replica = replica;
-    electionQueue = new ElectionQueue(context.loop());
     changelog = new BucketChangelog(this, context.clock());
+    leadership = new Leadership(context, replica, changelog, new LeadershipListener());
+    indexSpace = new IndexSpaceWaiter(context.index(), replica);
     historyGuard = new HistoryGuard(this, context);
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
-    keyPages = new KeyPages(context.loop(), context.wal(), table.getGroupId(bucket));
-    keyExporter = new KeyExporter(context.loop(), keyPages, context.keyBudget());
-    byte[] durableState = index.getDurableState();
-    boolean hasLostKeys =
-        durableState != null && !keyPages.hasPages(LogState.readManifest(durableState));
-    if (hasLostKeys) {
-      LOG.error("The index of bucket {} names lost idempotency keys and will be rebuilt", this);
-      index.clear();
-      index.requestFlush();
-      durableState = null;
-    }
-    StoredState stored =
-        durableState == null
-            ? StoredState.ofEmptyBucket()
-            : StoredState.decode(durableState, keyPages::findCachedPage);
+    stateStore = new StateStore(context, table.getGroupId(bucket));
+    StoredState stored = stateStore.loadState(index);
     state = stored.logState();
-    state.getSessions().restartTimeouts(context.loop().getNanoTime());
-    keyStore =
-        new KeyStore(
-            context.loop(),
-            keyPages,
-            context.keyBudget(),
-            TimeUnit.MICROSECONDS.toNanos(context.sessionTimeoutMicros()),
-            state.getKeys());
-    // Until the next flush, a restart would accept the old state if the lost numbers were reused.
-    keyStore.setSuspended(hasLostKeys);
-    keyStore.storeChanges();
-    flushedIndex = state.getPosition().index();
     hotLog = new HotLog(bucket, replica, state, stored.hotLogIndex());
-    Snapshot logStart = replica.getLogStart();
-    if (logStart.index() > 0) {
-      // The log may have been cut after the flush.
-      LogPosition start = LogState.readPosition(new ByteReader(logStart.payload()));
-      if (start.index() > hotLog.getIndex().getStart().index()) {
-        hotLog.getIndex().setStart(start);
-      }
-    }
+    hotLog.adoptLogStart();
     rows = new BucketRows(context, index, stored, changelog, this::onReadinessChanged);
     lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
     lagMeter = new HistoryLagMeter(context, changelog);
@@ -167,8 +140,7 @@ public final class Bucket implements StateMachine {
    * Returns false if {@code state}, which may be empty, names a key page that the disk has lost.
    */
   public static boolean hasKeyPages(BucketContext context, long groupId, byte[] state) {
-    return new KeyPages(context.loop(), context.wal(), groupId)
-        .hasPages(LogState.readManifest(state));
+    return StateStore.hasKeyPages(context, groupId, state);
   }
 
   public Changelog getChangelog() {
@@ -199,6 +171,7 @@ public final class Bucket implements StateMachine {
     Schema oldSchema = table.schema();
     boolean isWider = newTable.schema().getColumnCount() > oldSchema.getColumnCount();
     table = isWider ? newTable : newTable.withSchema(oldSchema);
+    BucketLeader leader = findLeader();
     if (isWider && leader != null) {
       leader.setSchema(table.schema());
     }
@@ -232,6 +205,7 @@ public final class Bucket implements StateMachine {
 
   public void submitWrites(Responder responder, WriteRequestBatch batch) {
     String historyRefusal = historyGuard.findWriteRefusal();
+    BucketLeader leader = findLeader();
     if (leader == null) {
       responder.refuseBatch(
           batch,
@@ -263,6 +237,7 @@ public final class Bucket implements StateMachine {
    * @param isReset whether that entry lowers a horizon in the future to the cluster time
    */
   public CompletableFuture<Long> commitKeyHorizon(boolean isReset) {
+    BucketLeader leader = findLeader();
     return leader == null || dropped
         ? CompletableFuture.failedFuture(
             new RpcException(RpcError.NOT_LEADER, "this replica does not lead bucket " + this))
@@ -285,10 +260,7 @@ public final class Bucket implements StateMachine {
    * Returns a counter of the bucket's changes and of this replica's lookups and ineffective writes.
    */
   public long countRequests() {
-    return getEndOffset()
-        + lookupCount
-        + earlierIneffectiveWriteCount
-        + (leader == null ? 0 : leader.getIneffectiveWriteCount());
+    return getEndOffset() + lookupCount + leadership.countIneffectiveWrites();
   }
 
   public long getLookupCount() {
@@ -309,6 +281,7 @@ public final class Bucket implements StateMachine {
     if (intactIndex < 0) {
       return false;
     }
+    long flushedIndex = stateStore.getFlushedIndex();
     LogPosition tiered = hotLog.findCutPosition(Math.min(maxIndex, intactIndex));
     boolean isPinned = rows.isComplete() && tiered.index() > flushedIndex;
     boolean awaitsFlush = isPinned && !context.index().isFlushFailing();
@@ -336,6 +309,7 @@ public final class Bucket implements StateMachine {
    * @param historySearch searches history for {@link Timestamper#searchRegressionStart}
    */
   public void checkClocks(LongFunction<CompletableFuture<Long>> historySearch) {
+    BucketLeader leader = findLeader();
     if (leader != null && !dropped) {
       Timestamper timestamper = leader.getTimestamper();
       timestamper.searchRegressionStart(micros -> hotLog.findFloorTimestamp(micros, historySearch));
@@ -359,12 +333,10 @@ public final class Bucket implements StateMachine {
    */
   public void close() {
     closed = true;
-    onLeadershipLost();
-    electionQueue.abortWait();
+    leadership.close();
     hotLog.close();
     rows.close();
-    keyStore.close();
-    keyExporter.close();
+    stateStore.close();
     context.listener().onClose(changelog);
   }
 
@@ -402,7 +374,7 @@ public final class Bucket implements StateMachine {
     long appliedNanos = context.loop().getNanoTime();
     boolean keepsLog = state.apply(index, payload, appliedNanos);
     if (!keepsLog || state.getEpoch().number() != oldEpoch.number()) {
-      keyStore.storeChanges();
+      stateStore.getKeyStore().storeChanges();
       enterEpoch(keepsLog);
       return;
     }
@@ -417,10 +389,11 @@ public final class Bucket implements StateMachine {
       }
       adoptLoggedDrop();
     }
+    BucketLeader leader = findLeader();
     if (leader != null) {
       leader.onApplied();
     }
-    keyStore.storeChanges();
+    stateStore.getKeyStore().storeChanges();
     if (batch.changeCount() > 0) {
       historyGuard.onChangesApplied(index);
       lagMeter.recordChanges(batch.baseOffset(), appliedNanos);
@@ -443,22 +416,8 @@ public final class Bucket implements StateMachine {
     return !checkIndexFull() && !diverged;
   }
 
-  /** Returns whether the index is full, and if so tells the replica when that has ended. */
   private boolean checkIndexFull() {
-    if (dropped || !context.index().isFull()) {
-      return false;
-    }
-    if (!awaitingIndexSpace) {
-      awaitingIndexSpace = true;
-      context
-          .index()
-          .whenNotFull(
-              () -> {
-                awaitingIndexSpace = false;
-                replica.onStateMachineChanged();
-              });
-    }
-    return true;
+    return !dropped && indexSpace.checkIndexFull();
   }
 
   @Override
@@ -470,27 +429,12 @@ public final class Bucket implements StateMachine {
 
   @Override
   public void onLeadershipLost() {
-    if (epochStarter != null) {
-      epochStarter.cancel();
-      epochStarter = null;
-    }
-    BucketLeader stopped = leader;
-    if (stopped != null) {
-      leader = null;
-      earlierIneffectiveWriteCount += stopped.getIneffectiveWriteCount();
-      stopped.stop();
-      lookups.onLeadershipLost();
-      rows.getIndex().setFollower(true);
-      context.listener().onLeadershipChange(changelog);
-    }
+    leadership.stopLeading();
   }
 
   @Override
   public void onLeaderChanged(int leaderId) {
-    if (hasRemoteLeader()) {
-      hasKnownLeader = true;
-      electionQueue.onLeaderElected();
-    }
+    leadership.onLeaderChanged();
   }
 
   @Override
@@ -502,11 +446,13 @@ public final class Bucket implements StateMachine {
 
   @Override
   public int prepareEntry() {
+    BucketLeader leader = findLeader();
     return leader == null ? 0 : leader.prepareEntry();
   }
 
   @Override
   public boolean sealEntry() {
+    BucketLeader leader = findLeader();
     return leader != null && leader.sealEntry();
   }
 
@@ -517,24 +463,14 @@ public final class Bucket implements StateMachine {
 
   @Override
   public byte @Nullable [] exportSnapshot(byte[] stored) {
-    if (LogState.readManifest(stored).numbers().isEmpty()) {
-      return stored;
-    }
-    LogState exported = LogState.read(new ByteReader(stored), keyPages::findCachedPage);
-    return keyExporter.tryIncludePages(exported.getKeys()) ? exported.capture().get() : null;
+    return stateStore.exportSnapshot(stored);
   }
 
   @Override
   public void installSnapshot(long index, byte[] payload) {
     Epoch oldEpoch = state.getEpoch();
-    state =
-        index == 0
-            ? new LogState()
-            : LogState.read(new ByteReader(payload), keyPages::findCachedPage);
-    state.getSessions().restartTimeouts(context.loop().getNanoTime());
-    keyStore.replaceTable(state.getKeys());
+    state = stateStore.installSnapshot(index, payload);
     resetHotLog();
-    flushedIndex = Math.min(flushedIndex, index);
     adoptLoggedSchema();
     if (state.getEpoch().equals(oldEpoch)) {
       rows.updateReadiness();
@@ -568,7 +504,7 @@ public final class Bucket implements StateMachine {
   }
 
   public boolean isLeader() {
-    return leader != null;
+    return findLeader() != null;
   }
 
   public int getLeaderId() {
@@ -616,7 +552,7 @@ public final class Bucket implements StateMachine {
   }
 
   @Nullable BucketLeader findLeader() {
-    return leader;
+    return leadership.findLeader();
   }
 
   /**
@@ -624,15 +560,11 @@ public final class Bucket implements StateMachine {
    * since the table may be dropped or altered meanwhile. Requires {@link #isElecting}.
    */
   public void runAfterElection(Runnable request) {
-    electionQueue.addRequest(request);
+    leadership.runAfterElection(request);
   }
 
   public boolean isElecting() {
-    return leader == null && !hasRemoteLeader() && electionQueue.isAccepting();
-  }
-
-  private boolean hasRemoteLeader() {
-    return getLeaderId() != NodeInfo.NO_NODE && getLeaderId() != replica.getNodeId();
+    return leadership.isElecting();
   }
 
   private boolean isServing() {
@@ -640,25 +572,11 @@ public final class Bucket implements StateMachine {
   }
 
   private void startLeading() {
-    int requiredEpoch = EpochStarter.getRequiredNumber(replica, table);
-    if (requiredEpoch > state.getEpoch().number()) {
-      epochStarter =
-          new EpochStarter(context, replica, changelog, state.getPosition(), requiredEpoch);
-      epochStarter.start();
-    } else {
-      epochStarter = null;
-      leader = new BucketLeader(context, replica, state, keyStore, rows, table, bucket);
-      rows.getIndex().setFollower(false);
-      lagMeter.markLeadershipStart();
-      historyGuard.onLeadershipGained(hasKnownLeader);
-      hasKnownLeader = true;
-      proposeMissingDropRecord();
-      context.listener().onLeadershipChange(changelog);
-      electionQueue.onLeaderElected();
-    }
+    leadership.startLeading(state, EpochStarter.getRequiredNumber(replica, table));
   }
 
   private void proposeMissingDropRecord() {
+    BucketLeader leader = findLeader();
     if (dropped && leader != null && !state.isDropCommitted()) {
       leader.proposeTableDropped();
     }
@@ -684,7 +602,7 @@ public final class Bucket implements StateMachine {
       rows.clear();
     }
     rows.getIndex().markStateChanged();
-    if (epochStarter != null) {
+    if (leadership.isStartingEpoch()) {
       startLeading();
     }
   }
@@ -698,19 +616,15 @@ public final class Bucket implements StateMachine {
   }
 
   private void adoptLoggedSchema() {
-    Schema schema = table.schema();
-    if (table.initialColumnCount() + state.getColumns().size() > schema.getColumnCount()) {
-      List<Column> columns =
-          new ArrayList<>(schema.getColumns().subList(0, table.initialColumnCount()));
-      columns.addAll(state.getColumns());
-      updateTable(
-          table.withSchema(new Schema(columns, schema.getPrimaryKey(), schema.getBucketKey())));
+    TableInfo widened = state.widenTable(table);
+    if (widened.schema().getColumnCount() > table.schema().getColumnCount()) {
+      updateTable(widened);
     }
   }
 
   private void onReadinessChanged() {
     replica.onStateMachineChanged();
-    BucketLeader current = leader;
+    BucketLeader current = findLeader();
     if (current != null && rows.isReady()) {
       // In a task of its own, because the overlay may still hold the entry that is being applied.
       context.loop().execute(current::resume);

@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.raft.Snapshot;
@@ -154,6 +155,19 @@ final class HotLog {
       return null;
     }
     return new Snapshot(position.index(), encodeStart(position));
+  }
+
+  /**
+   * Follows a restart, because the log may have been cut after the flush that stored the samples.
+   */
+  void adoptLogStart() {
+    Snapshot logStart = replica.getLogStart();
+    if (logStart.index() > 0) {
+      LogPosition start = LogState.readPosition(new ByteReader(logStart.payload()));
+      if (start.index() > index.getStart().index()) {
+        index.setStart(start);
+      }
+    }
   }
 
   void close() {

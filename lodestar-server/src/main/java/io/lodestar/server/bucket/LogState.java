@@ -9,6 +9,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.server.bucket.epoch.Epoch;
 import io.lodestar.server.bucket.epoch.EpochState;
@@ -82,6 +83,11 @@ final class LogState {
   /** Returns the columns that the log has added to the table's initial ones. */
   List<Column> getColumns() {
     return columns.getColumns();
+  }
+
+  /** Returns {@code table} with the logged columns that it lacks. */
+  TableInfo widenTable(TableInfo table) {
+    return columns.widenTable(table);
   }
 
   Epoch getEpoch() {

@@ -6,7 +6,9 @@ import io.lodestar.core.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +78,15 @@ public final class KeyExporter {
 
   private List<byte[]> loadPages(KeySegment segment) {
     long number = segment.lastNumber;
+    // Under load each call has new segments, so waiting for those too would never end.
+    List<byte[]> cached =
+        LongStream.rangeClosed(segment.getPageNumber(KeySegment.FILTER_PAGE), number)
+            .mapToObj(pages::findCachedPage)
+            .takeWhile(Objects::nonNull)
+            .toList();
+    if (segment.getPageNumber(cached.size() - 1) == number) {
+      loadedPages.put(number, cached);
+    }
     if (loadedPages.putIfAbsent(number, List.of()) == null) {
       pages.readPages(
           segment.getPageNumber(KeySegment.FILTER_PAGE),

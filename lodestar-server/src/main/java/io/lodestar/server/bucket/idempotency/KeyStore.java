@@ -38,7 +38,7 @@ public final class KeyStore {
     budget.addStore(this);
   }
 
-  /** Takes the table of an installed snapshot. */
+  /** Takes the table of a loaded or installed state. */
   public void replaceTable(IdempotencyTable newTable) {
     table.getSegments().forEach(budget::evictFilter);
     table = newTable;
