@@ -96,6 +96,7 @@ class PlanAdmissionIT {
   @ValueSource(
       strings = {
         "SELECT id, sku FROM " + ENRICHED,
+        "SELECT id, sku FROM " + ENRICHED + " LIMIT 3",
         "SELECT sku, SUM(id) FROM " + ENRICHED + " GROUP BY sku",
         "SELECT id, sku FROM " + ENRICHED + " ORDER BY sku LIMIT 3",
         "SELECT sku, SUM(id) FROM events GROUP BY sku, TUMBLE(now, INTERVAL '1' HOUR)",
@@ -138,6 +139,18 @@ class PlanAdmissionIT {
   }
 
   @Test
+  void refusesTimeFilterAfterWindowThatFiresEarly() {
+    String query =
+        "SELECT sku, SUM(id) FROM events GROUP BY sku, TUMBLE(ts, INTERVAL '1' HOUR) HAVING SUM(id) > UNIX_TIMESTAMP()";
+    var settings = new HashMap<>(CHECKPOINTS);
+    assertThat(explainInsert(query, settings)).contains("Writer");
+    settings.put("table.exec.emit.early-fire.enabled", "true");
+    settings.put("table.exec.emit.early-fire.delay", "1s");
+
+    checkRefused(query, settings, "differs between a row and its retraction");
+  }
+
+  @Test
   void onlySingleChainAndBoundedQueryNeedNoCheckpoints() {
     assertThat(
             explainInsert(
@@ -163,6 +176,11 @@ class PlanAdmissionIT {
       })
   void refusesStateTtlOfHint(String query) {
     checkRefused(query, CHECKPOINTS, "has a state TTL");
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("table.exec.mini-batch.enabled", "true");
+    settings.put("table.exec.mini-batch.allow-latency", "1s");
+    settings.put("table.exec.mini-batch.size", "10");
+    checkRefused(query, settings, "has a state TTL");
   }
 
   @Test

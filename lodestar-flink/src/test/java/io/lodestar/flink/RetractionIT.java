@@ -454,8 +454,14 @@ class RetractionIT {
     String query = createDelayedUnionOfJoins();
     checkRefused(query, UNMATERIALIZED_SETTINGS, "without Flink's materializer");
     checkRefused(query, Map.of(), "need aligned exactly-once checkpoints");
-    JobID job = startJob(query, CHECKPOINTS);
-    cluster.waitForRows(sink, createOrders(1));
+    JobID job = startJob(query, FlinkCluster.MANUAL_CHECKPOINTS);
+    Polling.waitUntil(
+        "the orders are joined",
+        Duration.ofMinutes(2),
+        () -> {
+          flink.completeCheckpoint(job);
+          return cluster.scanRows(sink).equals(createOrders(1));
+        });
 
     createOrders(DELAYED_SKU).forEach(orders::upsertRow);
 
@@ -479,7 +485,7 @@ class RetractionIT {
     delayEnd.complete(true);
     JobID firstJob = startJob(query, CHECKPOINTS);
     cluster.waitForRows(sink, createOrders(DELAYED_SKU));
-    var settings = new HashMap<>(CHECKPOINTS);
+    var settings = new HashMap<>(FlinkCluster.MANUAL_CHECKPOINTS);
     settings.put("execution.state-recovery.path", flink.stopWithSavepoint(firstJob, false));
     delayEnd = new CompletableFuture<>();
 
@@ -620,6 +626,7 @@ class RetractionIT {
     return branch + "0 UNION ALL " + branch + "1" + DEDUPLICATE;
   }
 
+  /** The job must take no checkpoint, whose alignment would hold the overtaking rows back. */
   private void checkUpdatesThatOvertakeRetractions(JobID job) {
     Set<Row> expected = createOrders(OVERTAKING_SKU);
     expected.forEach(orders::upsertRow);
@@ -627,6 +634,7 @@ class RetractionIT {
         "the join has emitted the overtaking rows",
         Duration.ofMinutes(2),
         () -> OVERTAKING_ROW_COUNT.get() >= ORDER_COUNT);
+    Uninterruptibles.sleepUninterruptibly(UPDATE_DELAY);
     delayEnd.complete(true);
     flink.stopWithSavepoint(job, true);
 

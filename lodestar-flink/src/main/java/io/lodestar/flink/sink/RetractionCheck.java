@@ -26,7 +26,7 @@ final class RetractionCheck {
   private static final Pattern PROPAGATING_KIND =
       Pattern.compile(
           "\\w*(Calc|Correlate|Assigner)|(Lookup|Multi|Temporal)?Join|Expand|DropUpdateBefore|OverAggregate"
-              + "|WindowTableFunction|SinkMaterializer|(MLPredict|VectorSearch)TableFunction");
+              + "|SinkMaterializer|\\w+TableFunction");
 
   private static final Pattern APPENDING_KIND =
       Pattern.compile(
@@ -81,7 +81,10 @@ final class RetractionCheck {
     boolean appends =
         APPENDING_KIND.matcher(kind).matches()
             || operator.getAttribute("outputInsertOnly").equals("true");
-    boolean retracts = !appends && !isInsertOnly && UpstreamGraph.createsRetractions(node);
+    // A window that fires early or late updates its result.
+    boolean firesRepeatedly = appends && node.getDescription().contains(" emit=[");
+    boolean retracts =
+        !isInsertOnly && (appends ? firesRepeatedly : UpstreamGraph.createsRetractions(node));
     boolean propagates =
         PROPAGATING_KIND.matcher(kind).matches() || UpstreamGraph.forwardsRows(node);
     if (!appends && !propagates && !UpstreamGraph.createsRetractions(node)) {
@@ -92,10 +95,10 @@ final class RetractionCheck {
     // A temporal join selects a version of its right input, and retracts no result for it.
     for (Transformation<?> input :
         kind.equals("TemporalJoin") ? node.getInputs().subList(0, 1) : node.getInputs()) {
-      findFlow(input, propagates ? isInsertOnly : consumesOnlyInserts(operator))
+      findFlow(input, (isInsertOnly && !appends) || (!propagates && consumesOnlyInserts(operator)))
           .ifPresent(flow -> outputs.add(applyOperator(node, operator, flow)));
     }
-    if (appends || (outputs.isEmpty() && !retracts)) {
+    if (!retracts && (appends || outputs.isEmpty())) {
       return Optional.empty();
     }
     return Optional.of(

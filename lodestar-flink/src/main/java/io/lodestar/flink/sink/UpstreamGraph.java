@@ -59,7 +59,7 @@ final class UpstreamGraph {
 
   private static final Pattern RETRACTING_DESCRIPTION =
       Pattern.compile(
-          "^(\\[\\d+]:)?(Join(?!\\(joinType=\\[Inner)|MultiJoin|\\w*Group(Table)?Aggregate|Rank|(Sort)?Limit|Deduplicate)\\(");
+          "^(\\[\\d+]:)?(Join(?!\\(joinType=\\[Inner)|MultiJoin|\\w*Group(Table)?Aggregate|Rank|(Sort)?Limit|Deduplicate|ProcessTableFunction)\\(");
 
   private final DataStream<?> input;
   private final List<Transformation<?>> nodes;

@@ -3,6 +3,7 @@ package io.lodestar.flink.random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.schema.Column;
@@ -13,6 +14,7 @@ import io.lodestar.flink.TypeMapping;
 import io.lodestar.flink.plan.UnsupportedPlanException;
 import io.lodestar.flink.random.QueryGenerator.Query;
 import io.lodestar.launcher.Polling;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,7 +59,14 @@ final class QueryRun implements AutoCloseable {
   private JobID job;
   private PauseTask.Pause pause;
 
-  QueryRun(TestCluster cluster, FlinkCluster flink, long seed, Set<Variant> variants) {
+  QueryRun(
+      TestCluster cluster,
+      FlinkCluster flink,
+      long seed,
+      Set<Variant> variants,
+      Path checkpointDirectory) {
+    // The JobManager's memory takes only 5 MiB of state.
+    settings.put("execution.checkpointing.dir", checkpointDirectory.toUri().toString());
     this.variants = variants;
     this.cluster = cluster;
     this.flink = flink;
@@ -212,10 +221,8 @@ final class QueryRun implements AutoCloseable {
       Query candidate =
           new QueryGenerator(data, left.getSchema(), right.getSchema(), variants).generateQuery();
       try {
-        // Contradictory predicates leave no scan, and the job would end at once.
-        if (createEnvironment(Map.of())
-            .explainSql(candidate.streamingSql())
-            .contains("TableSourceScan")) {
+        // Without a scan, the job would end at once.
+        if (hasScan(candidate.streamingSql())) {
           return candidate;
         }
         queriesWithoutScan.add(candidate);
@@ -229,6 +236,10 @@ final class QueryRun implements AutoCloseable {
 
   /** Flink 2.3 cannot estimate the selectivity of some ranges of timestamps, with any connector. */
   private void checkFailsWithoutConnector(Query candidate, RuntimeException failure) {
+    if (Throwables.getStackTraceAsString(failure).contains("\"timestampString\" is null")) {
+      // EngineBehaviorIT shows this fault, which needs a source with filter pushdown.
+      return;
+    }
     String message = "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported";
     assertThat(failure).hasStackTraceContaining(message);
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
@@ -345,8 +356,19 @@ final class QueryRun implements AutoCloseable {
       conflictClause = " ON CONFLICT DO DEDUPLICATE";
       return submitter.apply(
           createEnvironment(overrides),
-          statements.stream().map(sql -> sql + conflictClause).toList());
+          statements.stream()
+              .map(
+                  sql ->
+                      statements.size() == 1 || hasScan(sql.substring(sql.indexOf("SELECT ")))
+                          ? sql + conflictClause
+                          : sql)
+              .toList());
     }
+  }
+
+  /** Contradictory predicates leave no scan, and so no updates. */
+  private boolean hasScan(String select) {
+    return createEnvironment(Map.of()).explainSql(select).contains("TableSourceScan");
   }
 
   private static JobID submitStatementSet(TableEnvironment environment, List<String> statements) {

@@ -47,7 +47,7 @@ class RandomQueryIT {
                 variants.contains(Variant.ADAPTIVE_SCHEDULER)
                     ? FlinkCluster.ADAPTIVE_SCHEDULER
                     : Map.of());
-        var run = new QueryRun(cluster, flink, seed, variants)) {
+        var run = new QueryRun(cluster, flink, seed, variants, directory.resolve("checkpoints"))) {
       try {
         System.out.printf("Seed %d passed with %d rows:%n%s%n", seed, run.checkQuery(), run);
       } catch (Exception | AssertionError e) {
