@@ -14,6 +14,7 @@ import java.util.TreeMap;
  *
  * @param sumsByBin for each bin of latency, the nanoseconds of each stage and then the count
  */
+@SuppressWarnings("EnumOrdinal") // The sums are an array, which is never stored.
 public record StageHistogram(NavigableMap<Integer, long[]> sumsByBin) {
   private static final RequestStage[] STAGES = RequestStage.values();
   private static final int COUNT_INDEX = STAGES.length;

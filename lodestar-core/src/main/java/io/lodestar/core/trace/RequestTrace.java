@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
  * The latency of one write or lookup, divided into stages. It holds only durations, so the clocks
  * of client and server need not agree. Not thread-safe.
  */
+@SuppressWarnings("EnumOrdinal") // A map of boxed values would be slower, and is never stored.
 public final class RequestTrace {
   private static final List<RequestStage> STAGES = List.of(RequestStage.values());
 
@@ -72,7 +73,7 @@ public final class RequestTrace {
         .filter(stage -> getNanos(stage) > 0)
         .map(
             stage -> {
-              double millis = (double) (getNanos(stage) / 10_000) / 100;
+              double millis = Math.round((double) getNanos(stage) / 1e4) / 100.0;
               return stage.getLabel() + ";dur=" + millis;
             })
         .collect(Collectors.joining(", "));

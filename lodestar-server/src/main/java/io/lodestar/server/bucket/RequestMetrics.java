@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Counts one kind of request on one shard, and sums the traces of a sample of them. */
+@SuppressWarnings("EnumOrdinal") // The sums are an array, which is never stored.
 public final class RequestMetrics {
   /** The upper bounds of the latency histogram, in microseconds. One more bucket is unbounded. */
   public static final List<Long> LATENCY_BOUNDS_MICROS =
