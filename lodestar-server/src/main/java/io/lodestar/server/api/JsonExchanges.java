@@ -17,8 +17,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -117,15 +115,6 @@ final class JsonExchanges {
             MAX_BODY_BYTES, byteCount -> reservation.growTo(byteCount, BODY_BUDGET_TIMEOUT));
     reservation.endGrowth();
     return body;
-  }
-
-  /** An interrupt must not turn a write that may apply into a rejection, so none is honored. */
-  static <T> T await(CompletableFuture<T> result) {
-    try {
-      return result.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
   }
 
   static Map<String, @Nullable Object> newResult(

@@ -1,5 +1,7 @@
 package io.lodestar.server.api;
 
+import static io.lodestar.server.http.HandlerWaits.await;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.io.Resources;
 import io.lodestar.client.ErrorCode;
@@ -170,7 +172,7 @@ public final class TableApi {
       throws IOException {
     call.checkMethod(method);
     call.checkPermission(permission, name);
-    route.serve(call, client.get().openTable(name));
+    route.serve(call, await(client.get().openTableAsync(name)));
   }
 
   private void servePost(HttpCall call, Permission permission, String name, Route<NamedTable> route)

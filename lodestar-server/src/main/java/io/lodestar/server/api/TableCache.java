@@ -1,6 +1,7 @@
 package io.lodestar.server.api;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
+import static io.lodestar.server.http.HandlerWaits.await;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
@@ -74,7 +75,7 @@ final class TableCache {
   private Table reopenTable(String name) {
     ClusterMetadata current = metadata.get();
     tables.values().removeIf(table -> current.isTableDropped(table.getInfo().id()));
-    Table opened = client.get().openTable(name);
+    Table opened = await(client.get().openTableAsync(name));
     tables.put(name, opened);
     return opened;
   }

@@ -1,8 +1,8 @@
 package io.lodestar.server.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.lodestar.server.api.JsonExchanges.await;
 import static io.lodestar.server.api.JsonExchanges.newResult;
+import static io.lodestar.server.http.HandlerWaits.await;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;

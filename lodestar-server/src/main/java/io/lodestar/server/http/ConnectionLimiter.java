@@ -76,9 +76,17 @@ final class ConnectionLimiter {
     waitStartNanos.remove(channel);
   }
 
-  /** Throws status 503 before requests in progress, which are never evicted, fill the limit. */
-  synchronized void checkRequestCount() {
-    int maxRequestCount = maxConnectionCount - maxConnectionCount / 8;
+  /** Returns whether requests in progress use more than half of the connections. */
+  synchronized boolean areSlotsScarce() {
+    return channels.size() - waitStartNanos.size() > maxConnectionCount / 2;
+  }
+
+  /**
+   * Throws status 503 before requests in progress, which are never evicted, fill the limit.
+   * Monitoring has slots of its own, since it matters most while the other requests are stuck.
+   */
+  synchronized void checkRequestCount(boolean isMonitoring) {
+    int maxRequestCount = maxConnectionCount - maxConnectionCount / (isMonitoring ? 32 : 8);
     if (channels.size() - waitStartNanos.size() > maxRequestCount) {
       throw new HttpException(
           503, "the node is at its limit of " + maxRequestCount + " concurrent requests");

@@ -111,6 +111,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     }
   }
 
+  /**
+   * Returns whether the client has closed the connection. One that has closed only its output looks
+   * the same and still reads, so that counts only while slots are scarce.
+   */
+  boolean isAbandoned() {
+    boolean hasInputEnded;
+    inputLock.lock();
+    try {
+      hasInputEnded = inputEnded;
+    } finally {
+      inputLock.unlock();
+    }
+    return hasInputEnded && (!channel.isActive() || limiter.areSlotsScarce());
+  }
+
   SSLSession getTlsSession() {
     return channel.pipeline().get(SslHandler.class).engine().getSession();
   }

@@ -21,7 +21,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,8 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /** Of two prefixes that match a path, the longer comes first. */
   private final Map<String, Route> routes = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
+
+  private final Set<String> monitoringPaths = ConcurrentHashMap.newKeySet();
 
   private volatile boolean started;
 
@@ -99,6 +103,11 @@ public final class HttpEndpoint implements AutoCloseable {
   /** Like {@link #addHandler}, without authentication: the caller holds no permission. */
   public void addAnonymousHandler(String prefix, HttpHandler handler) {
     addRoute(prefix, new Route(handler, true));
+  }
+
+  /** Lets requests for exactly {@code path} use the slots that other requests cannot fill. */
+  public void addMonitoringPath(String path) {
+    monitoringPaths.add(path);
   }
 
   /**
@@ -163,7 +172,7 @@ public final class HttpEndpoint implements AutoCloseable {
   private void dispatchRequest(HttpExchange exchange) throws IOException {
     String path = exchange.getUri().getRawPath();
     if (!started && heldPrefixes.stream().anyMatch(path::startsWith)) {
-      limiter.checkRequestCount();
+      limiter.checkRequestCount(/* isMonitoring= */ false);
       holdEnd.join();
     }
     if (!started && !path.equals(HEALTH_PATH)) {
@@ -171,7 +180,7 @@ public final class HttpEndpoint implements AutoCloseable {
     }
     if (!path.equals(HEALTH_PATH)) {
       drainer.checkAdmission();
-      limiter.checkRequestCount();
+      limiter.checkRequestCount(monitoringPaths.contains(path));
     }
     for (var entry : routes.entrySet()) {
       String prefix = entry.getKey();

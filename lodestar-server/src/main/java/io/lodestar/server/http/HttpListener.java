@@ -131,7 +131,10 @@ final class HttpListener implements AutoCloseable {
             byteCount -> limiter.addHeadBytes(channel, byteCount));
     var connection = new HttpConnection(channel, limiter, clientTimeout);
     channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
-    executor.execute(() -> serveConnection(connection, decoder));
+    executor.execute(
+        () ->
+            ScopedValue.where(HandlerWaits.CONNECTION, connection)
+                .run(() -> serveConnection(connection, decoder)));
   }
 
   private void serveConnection(HttpConnection connection, MeteredRequestDecoder decoder) {

@@ -66,6 +66,7 @@ public final class Monitor {
     this.http = http;
     http.addAnonymousHandler(HttpEndpoint.HEALTH_PATH, this::sendHealth);
     http.addAnonymousHandler("/ready", this::sendReadiness);
+    http.addMonitoringPath("/ready");
   }
 
   /** Starts to serve the rest. Call it on the control loop. */
@@ -100,6 +101,7 @@ public final class Monitor {
     registry.register((MultiCollector) this::collectMetrics);
     registry.register(new AuditMetrics(auditors));
     http.addHandler("/metrics", this::sendMetrics);
+    http.addMonitoringPath("/metrics");
   }
 
   /** Makes {@code /ready} fail from now on. */

@@ -97,6 +97,9 @@ final class StatusPage {
     // The files hold no data, so a browser may load them before it has a token.
     http.addAnonymousHandler("/", StatusPage::sendFile);
     http.addHandler("/status", this::sendDocument);
+    http.addMonitoringPath("/");
+    http.addMonitoringPath("/status");
+    CONTENT_TYPES.keySet().forEach(name -> http.addMonitoringPath("/" + name));
   }
 
   private static void sendFile(HttpCall call) throws IOException {

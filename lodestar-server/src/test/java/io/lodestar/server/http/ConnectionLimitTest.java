@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,8 @@ class ConnectionLimitTest {
             MAX_CONNECTION_COUNT);
     endpoint.addAnonymousHandler("/health", call -> call.sendText(200, "ok"));
     endpoint.addHandler("/echo", call -> call.sendBytes(200, "text/plain", call.readBody(100)));
+    endpoint.addHandler("/metrics", call -> call.sendText(200, "ok"));
+    endpoint.addMonitoringPath("/metrics");
     endpoint.markStarted();
   }
 
@@ -114,10 +117,50 @@ class ConnectionLimitTest {
 
     assertThat(readResponse(oldestIdle)).isEmpty();
     assertThat(readResponse(sendGet("/echo"))).startsWith("HTTP/1.1 503").contains("28 concurrent");
+    assertThat(readResponse(sendGet("/metrics"))).startsWith("HTTP/1.1 200");
     result.complete("done");
     for (Socket socket : pending) {
       assertThat(readResponse(socket)).endsWith("done");
     }
+  }
+
+  @Test
+  void abandonedRequestsFreeTheirSlots() throws Exception {
+    var startedRequests = new Semaphore(0);
+    var result = new CompletableFuture<String>();
+    addWaitingHandler(startedRequests, result);
+    List<Socket> pending = new ArrayList<>();
+    for (int index = 0; index < MAX_REQUEST_COUNT; index++) {
+      pending.add(sendGet("/wait"));
+      startedRequests.acquire();
+    }
+
+    // The server cannot tell this from a close, and the test can still see what the server does.
+    List<Socket> abandoned = pending.subList(0, MAX_REQUEST_COUNT - MAX_CONNECTION_COUNT / 2);
+    for (Socket socket : abandoned) {
+      socket.shutdownOutput();
+    }
+    for (Socket socket : abandoned) {
+      assertThat(readResponse(socket)).isEmpty();
+    }
+
+    assertThat(readResponse(sendGet("/echo"))).startsWith("HTTP/1.1 200");
+    result.complete("done");
+    for (Socket socket : pending.subList(abandoned.size(), MAX_REQUEST_COUNT)) {
+      assertThat(readResponse(socket)).endsWith("done");
+    }
+  }
+
+  @Test
+  void clientThatClosesItsOutputGetsALateResponseWhileSlotsAreFree() throws Exception {
+    addWaitingHandler(
+        new Semaphore(0),
+        new CompletableFuture<String>().completeOnTimeout("done", 1, TimeUnit.SECONDS));
+    Socket socket = sendGet("/wait");
+
+    socket.shutdownOutput();
+
+    assertThat(readResponse(socket)).endsWith("done");
   }
 
   static List<String> listLargeStalledRequests() {
@@ -202,7 +245,7 @@ class ConnectionLimitTest {
         "/wait",
         call -> {
           startedRequests.release();
-          call.sendText(200, result.join());
+          call.sendText(200, HandlerWaits.await(result));
         });
   }
 
