@@ -1,6 +1,10 @@
 # An election starts a repair early after a node's brief return
 
-Status: open.
+Status: fixed; the result is right.
+
+**Outcome.** The leader [logs the downtimes](bug-rolling-restart-postpones-repair.md), and clears a node's within one placement round of its first heartbeat. Only a leader that fails within that round leaves the old value. The test passes unchanged.
+
+The rest of this entry describes release 0.3.0.
 
 - **Found by** an independent tester (a model) of [the fix for elections](bug-elections-postpone-repair.md), of which it is a regression.
 - **Symptom:** With `repair.delay = 30s`, a node was down for 25 s, became ready, and was killed again at once. After an election, its replicas were replaced within 13 s. Nothing was lost.

@@ -53,7 +53,7 @@ public final class Controller {
   private final AgeModule age;
   private final ControllerReplica replica;
   private final Executor planningExecutor;
-  private final DowntimeTracker downtime;
+  private final DowntimeModule downtime = new DowntimeModule();
   private @Nullable Leader leader;
 
   public Controller(NodeContext node, LeaderClient client, ReplicaHost host) {
@@ -63,8 +63,7 @@ public final class Controller {
     replica = new ControllerReplica(node, host, state, new RoleListener());
     age = new AgeModule(node.config().get(Settings.HISTORY_PLAN_LIFETIME));
     addModule(age);
-    downtime =
-        new DowntimeTracker(node.controlLoop(), client, node.config().get(Settings.REPAIR_DELAY));
+    addModule(downtime);
     client.setLocalLeaderId(() -> findReplica().map(Replica::getLeaderId).orElse(NodeInfo.NO_NODE));
     registerRpc(ControllerRpcs.PING, (_, request) -> completedFuture(request));
     registerRpc(
@@ -106,7 +105,6 @@ public final class Controller {
   /** Opens, updates or removes this node's replica, as the node's durable metadata says. */
   public void updateMetadata(ClusterMetadata metadata) {
     replica.updatePlacement(metadata.controller());
-    downtime.setPolling(findReplica().isPresent());
   }
 
   /** Returns this node's replica, if it is a member of the controller. */
@@ -126,7 +124,7 @@ public final class Controller {
 
   /** Ends a leader's periodic work, before the replica's host is closed. */
   public void close() {
-    downtime.setPolling(false);
+
     replica.onLeadershipLost();
   }
 

@@ -98,6 +98,7 @@ public final class ControllerRpcs {
   /**
    * The state of a node, apart from its leaders.
    *
+   * @param processId drawn at random at each start
    * @param metadataVersion the version that the node's shards have applied
    * @param leaderlessCount its replicas that know no leader
    * @param maxReplicaCount the replicas for which its heap has capacity
@@ -107,6 +108,7 @@ public final class ControllerRpcs {
    */
   public record NodeReport(
       NodeInfo node,
+      long processId,
       long metadataVersion,
       int recoveringCount,
       int leaderlessCount,

@@ -52,7 +52,7 @@ final class PlacementDriver {
   private final Leadership leadership;
   private final NodeTracker tracker;
   private final Replica controllerReplica;
-  private final DowntimeTracker downtime;
+  private final DowntimeMeter downtime;
   private final Set<Integer> silentNodes = new HashSet<>();
   private final SilentNodeUpdater silentNodeUpdater;
   private @Nullable PlannedState plannedState;
@@ -62,12 +62,12 @@ final class PlacementDriver {
       NodeContext node,
       Leadership leadership,
       Replica controllerReplica,
-      DowntimeTracker downtime) {
-    this.downtime = downtime;
+      DowntimeModule downtimeModule) {
     this.node = node;
     this.leadership = leadership;
     this.controllerReplica = controllerReplica;
     tracker = leadership.getTracker();
+    downtime = new DowntimeMeter(downtimeModule, tracker, node.config().get(Settings.REPAIR_DELAY));
     silentNodeUpdater = new SilentNodeUpdater(node, leadership.getDistributor());
   }
 
@@ -76,6 +76,7 @@ final class PlacementDriver {
       return;
     }
     logLivenessChanges();
+    downtime.updateLog(leadership.getMetadata());
     silentNodeUpdater.updateNextNode(leadership.getMetadata(), silentNodes);
     recordReports()
         .thenCompose(_ -> planMoves())
@@ -211,7 +212,7 @@ final class PlacementDriver {
 
     Set<Integer> failedNodes =
         silentNodes.stream()
-            .filter(nodeId -> getDowntimeNanos(nodeId) >= repairDelayNanos)
+            .filter(nodeId -> downtime.getDowntimeNanos(nodeId) >= repairDelayNanos)
             .collect(Collectors.toCollection(HashSet::new));
     for (NodeReport report : tracker.listLiveReports()) {
       long stallNanos = TimeUnit.MILLISECONDS.toNanos(report.service().diskStallMillis());
@@ -251,12 +252,6 @@ final class PlacementDriver {
         config.get(Settings.CONTROLLER_REPLICA_COUNT),
         config.get(Settings.MAX_MOVES_PER_NODE),
         config.get(Settings.BALANCE_ENABLED) && hasFirstReports);
-  }
-
-  /** Includes the time under earlier leaders, unless the node has reported to this one. */
-  private long getDowntimeNanos(int nodeId) {
-    long earlierNanos = tracker.findReport(nodeId) == null ? downtime.getDowntimeNanos(nodeId) : 0;
-    return Math.max(tracker.getSilenceNanos(nodeId), earlierNanos);
   }
 
   private IncompleteGroup describeIncompleteGroup(

@@ -39,7 +39,7 @@ public record ServiceReport(
     SOLE_REPLICA_LOST,
     /** It leads a bucket whose log is behind history, or differs from it. */
     LOG_CONFLICTS_WITH_HISTORY,
-    /** The peers of one of its shards find that shard slow. */
+    /** Its peers find it slow. */
     SLOW
   }
 

@@ -1,5 +1,7 @@
 package io.lodestar.server.history;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
@@ -47,6 +49,17 @@ public final class TieringRpcs {
 
   /** The ends in a commit whose marker has been written, in the order of the requested buckets. */
   public record TieredOffsets(long[] offsets, long[] timestamps, int[] epochs) {
+    /** An incomplete response fails its call, and not the shard that uses it. */
+    public TieredOffsets {
+      checkArgument(
+          offsets != null
+              && timestamps != null
+              && epochs != null
+              && timestamps.length == offsets.length
+              && epochs.length == offsets.length,
+          "offsets, timestamps and epochs must have the same length");
+    }
+
     public static TieredOffsets of(Head head, int[] buckets) {
       Frontier tiered = head.tiered();
       return new TieredOffsets(

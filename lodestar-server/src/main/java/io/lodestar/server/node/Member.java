@@ -114,6 +114,7 @@ final class Member {
       shards.forEach(shard -> shard.getLoop().execute(shard::markEarlierDataLoss));
     }
     publishMetadata();
+    new SlownessCoordinator(node, controllerLog.host(), shards).start();
     soleControllerVerifier.verifyMetadata();
     heartbeats.start(
         current -> {

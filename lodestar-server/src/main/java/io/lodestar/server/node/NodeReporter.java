@@ -16,13 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Collects the state of the shards into one report. Runs on the control loop. */
 final class NodeReporter {
-
-  private static final Logger LOG = LoggerFactory.getLogger(NodeReporter.class);
 
   private final NodeContext node;
   private final MetadataCache cache;
@@ -33,6 +29,7 @@ final class NodeReporter {
   private final List<ShardAgent> agents;
 
   private final CompletableFuture<?> firstMeasurement;
+  private final long processId;
   private CompletableFuture<?> measurement;
   private long freeBytes;
   private long lastUnblockedNanos;
@@ -53,6 +50,7 @@ final class NodeReporter {
     this.controllerLog = controllerLog;
     lastUnblockedNanos = node.controlLoop().getNanoTime();
     this.agents = agents;
+    processId = node.controlLoop().getRandom().nextLong();
     firstMeasurement = measureFreeBytes();
     measurement = firstMeasurement;
   }
@@ -80,12 +78,10 @@ final class NodeReporter {
 
   private FullReport mergeReports(
       List<ShardAgent.Report> reports, DiskState diskState, long metadataVersion) {
-    updateSlowness(
-        reports.stream()
-            .anyMatch(report -> report.service().conditions().contains(Condition.SLOW)));
     return new FullReport(
         new NodeReport(
             node.self(),
+            processId,
             metadataVersion,
             reports.stream().mapToInt(ShardAgent.Report::recoveringCount).sum()
                 + (controller.findReplica().filter(Replica::isRecovering).isPresent() ? 1 : 0),
@@ -105,27 +101,12 @@ final class NodeReporter {
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
 
-  /**
-   * The controller follows the shards' verdict. Its own round trips would also show the leader's
-   * work, which a handover only moves.
-   */
-  private void updateSlowness(boolean isSlow) {
-    if (isSlow == controllerLog.host().isSlow()) {
-      return;
-    }
-    if (isSlow) {
-      LOG.warn(
-          "The peers find node {} slow; handing over leadership. Check its CPU, memory and network",
-          node.self().id());
-    } else {
-      LOG.info("The peers no longer find node {} slow", node.self().id());
-    }
-    controllerLog.host().setSlow(isSlow);
-  }
-
   /** Checks the blob store and this node's replica of the controller. */
   private ServiceReport checkNodeServices() {
     List<Condition> conditions = new ArrayList<>();
+    if (controllerLog.host().isSlow()) {
+      conditions.add(Condition.SLOW);
+    }
     if (store.pollOutage()) {
       conditions.add(Condition.BLOB_STORE_DOWN);
     } else if (store.isUnconfirmed()) {

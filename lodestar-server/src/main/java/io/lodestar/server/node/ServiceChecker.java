@@ -53,9 +53,7 @@ final class ServiceChecker {
     Map<Long, CommitWait> waits = new TreeMap<>();
     boolean isBlocked = false;
     Set<ServiceReport.Condition> conditions = EnumSet.noneOf(ServiceReport.Condition.class);
-    if (shard.getReplicaHost().isSlow()) {
-      conditions.add(ServiceReport.Condition.SLOW);
-    }
+
     for (Bucket bucket : shard.getBuckets()) {
       Replica replica = bucket.getReplica();
       boolean isLeaderless = replica.getLeaderId() == NodeInfo.NO_NODE;

@@ -64,7 +64,6 @@ final class ShardAgent {
     this.node = node;
     this.shard = shard;
     serviceChecker = new ServiceChecker(shard, node.config().get(Settings.TIERING_INTERVAL));
-    shard.getReplicaHost().detectSlowPeers(node.config().get(Settings.SLOW_NODE_DELAY).toNanos());
     if (node.config().get(Settings.BALANCE_ENABLED)) {
       shard.getLoop().schedule(ROUND_INTERVAL_NANOS, this::returnLeadership);
     }

@@ -86,6 +86,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private int stoppingTicks;
   private boolean placementsCurrent;
   private long tickDueNanos;
+  private boolean votedSlow;
   private boolean slow;
   private boolean closed;
 
@@ -176,15 +177,19 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
-  public void detectSlowPeers(long minDelayNanos) {
+  public void detectSlowPeers(long minDelayNanos, Consumer<Boolean> verdictConsumer) {
     if (closed) {
       return;
     }
     // Followers of one leader need links to each other, to compare it with.
     replicas.values().stream().limit(OBSERVED_GROUP_COUNT).forEach(this::keepVoterLinksOpen);
-    setSlow(peers.exchangeVotes(minDelayNanos));
+    if (peers.exchangeVotes(minDelayNanos) != votedSlow) {
+      votedSlow = !votedSlow;
+      verdictConsumer.accept(votedSlow);
+    }
     loop.schedule(
-        SlowPeerDetector.WINDOW_TICKS * options.tickNanos(), () -> detectSlowPeers(minDelayNanos));
+        SlowPeerDetector.WINDOW_TICKS * options.tickNanos(),
+        () -> detectSlowPeers(minDelayNanos, verdictConsumer));
   }
 
   private void keepVoterLinksOpen(HostedReplica replica) {

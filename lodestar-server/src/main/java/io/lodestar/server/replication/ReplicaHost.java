@@ -8,6 +8,7 @@ import io.lodestar.raft.RaftReplica;
 import io.lodestar.storage.index.ShardIndex;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 
@@ -45,13 +46,15 @@ public interface ReplicaHost {
   /** Advances the stall clock of {@code index} at each tick, and hands over while it stalls. */
   void monitorIndex(ShardIndex index);
 
-  /** Makes this shard judge its peers' speed. No round trip below {@code minDelayNanos} is slow. */
-  void detectSlowPeers(long minDelayNanos);
+  /**
+   * Makes this shard judge its peers' speed, and passes each change of their verdict on it to
+   * {@code verdictConsumer}. No round trip below {@code minDelayNanos} is slow.
+   */
+  void detectSlowPeers(long minDelayNanos, Consumer<Boolean> verdictConsumer);
 
   /** Returns whether this host leads only what no other replica can, because it is slow. */
   boolean isSlow();
 
-  /** Sets {@link #isSlow} on a host that does not {@link #detectSlowPeers}. */
   void setSlow(boolean isSlow);
 
   /** Returns the listener for an inbound connection whose first frame is {@code PEER_HELLO}. */

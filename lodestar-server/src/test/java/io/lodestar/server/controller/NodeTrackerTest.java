@@ -80,6 +80,7 @@ class NodeTrackerTest {
     var report =
         new NodeReport(
             node,
+            /* processId= */ 1,
             metadata.version(),
             0,
             0,
@@ -99,6 +100,7 @@ class NodeTrackerTest {
         new FullReport(
             new NodeReport(
                 node,
+                /* processId= */ 1,
                 metadata.version(),
                 0,
                 0,

@@ -3,7 +3,6 @@ package io.lodestar.testkit.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,6 @@ class RepairDelayScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "rolling-restart-postpones-repair", symptom = "the failed node's replicas")
   void rollingRestartOfControllerDoesNotRestartDelay() {
     scenario.runMillis(35_000);
     for (SimulatedNode node : scenario.cluster.getNodes().subList(0, 3)) {
@@ -67,7 +65,6 @@ class RepairDelayScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "election-starts-repair-early", symptom = "the failed node's replicas")
   void briefReturnRestartsDelayDespiteElection() {
     scenario.runMillis(40_000);
     failed.start();
