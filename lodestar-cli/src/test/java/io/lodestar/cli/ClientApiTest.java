@@ -32,6 +32,7 @@ class ClientApiTest {
           "io.lodestar.core.history.VersionRange",
           "io.lodestar.core.metadata.TableInfo",
           "io.lodestar.core.net.TransportConfig",
+          "io.lodestar.core.protocol.Priority",
           "io.lodestar.core.protocol.WriteStatus",
           "io.lodestar.core.row.ColumnPredicate",
           "io.lodestar.core.row.Comparison$Operator",

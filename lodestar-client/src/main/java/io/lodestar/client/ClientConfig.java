@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import io.lodestar.core.net.TransportConfig;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.security.Credentials;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     earlier writes await their results; an idle connection never waits
  * @param waitsForBuffer whether a thread waits when its request has no space in the buffer; if not,
  *     the request fails at once
+ * @param priority the priority of all writes and lookups of the client
  */
 public record ClientConfig(
     List<Address> servers,
@@ -32,7 +34,8 @@ public record ClientConfig(
     int bufferBytes,
     int maxRowsPerRequest,
     Duration writeCoalescingInterval,
-    boolean waitsForBuffer) {
+    boolean waitsForBuffer,
+    Priority priority) {
   private static final int MIN_BUFFER_BYTES = 2 * Limits.MAX_OPERATION_BYTES;
 
   public ClientConfig {
@@ -67,7 +70,14 @@ public record ClientConfig(
 
   public static ClientConfig of(List<Address> servers) {
     return new ClientConfig(
-        servers, null, Duration.ofSeconds(30), 64 << 20, 4096, Duration.ofNanos(250_000), true);
+        servers,
+        null,
+        Duration.ofSeconds(30),
+        64 << 20,
+        4096,
+        Duration.ofNanos(250_000),
+        true,
+        Priority.NORMAL);
   }
 
   public ClientConfig withCredentialsDirectory(@Nullable Path directory) {
@@ -78,7 +88,8 @@ public record ClientConfig(
         bufferBytes,
         maxRowsPerRequest,
         writeCoalescingInterval,
-        waitsForBuffer);
+        waitsForBuffer,
+        priority);
   }
 
   public ClientConfig withRequestTimeout(Duration timeout) {
@@ -89,7 +100,8 @@ public record ClientConfig(
         bufferBytes,
         maxRowsPerRequest,
         writeCoalescingInterval,
-        waitsForBuffer);
+        waitsForBuffer,
+        priority);
   }
 
   public ClientConfig withBufferBytes(int byteCount) {
@@ -100,7 +112,8 @@ public record ClientConfig(
         byteCount,
         maxRowsPerRequest,
         writeCoalescingInterval,
-        waitsForBuffer);
+        waitsForBuffer,
+        priority);
   }
 
   public ClientConfig withMaxRowsPerRequest(int rowCount) {
@@ -111,7 +124,8 @@ public record ClientConfig(
         bufferBytes,
         rowCount,
         writeCoalescingInterval,
-        waitsForBuffer);
+        waitsForBuffer,
+        priority);
   }
 
   public ClientConfig withWriteCoalescingInterval(Duration interval) {
@@ -122,7 +136,8 @@ public record ClientConfig(
         bufferBytes,
         maxRowsPerRequest,
         interval,
-        waitsForBuffer);
+        waitsForBuffer,
+        priority);
   }
 
   public ClientConfig withWaitsForBuffer(boolean waits) {
@@ -133,7 +148,20 @@ public record ClientConfig(
         bufferBytes,
         maxRowsPerRequest,
         writeCoalescingInterval,
-        waits);
+        waits,
+        priority);
+  }
+
+  public ClientConfig withPriority(Priority newPriority) {
+    return new ClientConfig(
+        servers,
+        credentialsDirectory,
+        requestTimeout,
+        bufferBytes,
+        maxRowsPerRequest,
+        writeCoalescingInterval,
+        waitsForBuffer,
+        newPriority);
   }
 
   /** Loads the credentials, for an environment that several clients share. */

@@ -98,6 +98,24 @@ class DeadlineTest {
     assertThat(results.get(0)).isNotDone();
   }
 
+  @Test
+  void refusedKeyedWritesAreSentAboutOnceAndResumeTogether() {
+    cluster.writeRefusals = () -> Refusal.OVERLOADED;
+    var results =
+        LongStream.range(0, 2000)
+            .mapToObj(id -> table.writeAsync(Write.upsert(Row.of("id", id)), "order-" + id))
+            .toList();
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.writeCountsPerFrame.stream().mapToInt(count -> count).sum())
+        .as("transmissions")
+        .isBetween(2000, 2500);
+
+    cluster.writeRefusals = () -> null;
+    assertThat(cluster.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone)))
+        .isLessThan(Duration.ofMillis(300));
+    assertThat(cluster.appliedIds).hasSize(2000).doesNotHaveDuplicates();
+  }
+
   private static CompletableFuture<WriteResult> write(Table target, long id) {
     return target.writeAsync(Write.upsert(Row.of("id", id)));
   }

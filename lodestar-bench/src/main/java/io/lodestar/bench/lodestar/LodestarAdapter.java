@@ -12,6 +12,7 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.internal.ClientInternals;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.runtime.Address;
@@ -73,6 +74,7 @@ public final class LodestarAdapter implements StoreAdapter {
       config =
           switch (option.getKey()) {
             case "credentials" -> config.withCredentialsDirectory(Path.of(value));
+            case "priority" -> config.withPriority(Priority.parse(value));
             case "request_timeout" -> config.withRequestTimeout(Units.parseDuration(value));
             case "write_coalescing_interval" ->
                 config.withWriteCoalescingInterval(Units.parseDuration(value));
@@ -80,7 +82,7 @@ public final class LodestarAdapter implements StoreAdapter {
                 throw new IllegalArgumentException(
                     "unknown client option '"
                         + option.getKey()
-                        + "'; expected credentials, request_timeout or write_coalescing_interval");
+                        + "'; expected credentials, priority, request_timeout or write_coalescing_interval");
           };
     }
     return config;

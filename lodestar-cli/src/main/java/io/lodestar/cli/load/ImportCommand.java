@@ -10,6 +10,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
@@ -39,6 +40,12 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Checks every row and writes nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--priority",
+      paramLabel = "low|normal",
+      description = "With low, the import gets only what other clients leave. Default: low.")
+  private String priority = "low";
+
   @Mixin private final InputOptions inputOptions = new InputOptions();
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
@@ -47,7 +54,9 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Lodestar client = clientOptions.connect()) {
+    try (Lodestar client =
+        Lodestar.connectToCluster(
+            clientOptions.getConfig().withPriority(Priority.parse(priority)))) {
       Table table = client.openTable(tableName);
       Schema schema = table.getSchema();
       RowUploader uploader = new RowUploader(table);

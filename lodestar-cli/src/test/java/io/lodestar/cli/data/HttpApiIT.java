@@ -106,11 +106,15 @@ class HttpApiIT {
   }
 
   @Test
-  void takesATimeoutWithinItsLimits() {
+  void takesATimeoutAndAPriority() {
     createTable("timed");
-    assertThat(getJson(post(1, "timed/write?timeout=25s", INCREMENT)).get("status").asText())
+    assertThat(
+            getJson(post(1, "timed/write?timeout=25s&priority=low", INCREMENT))
+                .get("status")
+                .asText())
         .isEqualTo("applied");
     assertError(post(1, "timed/write?timeout=31s", INCREMENT), 400, "outside 10ms..30s");
+    assertError(post(1, "timed/write?priority=high", INCREMENT), 400, "expected normal or low");
     assertError(post(1, "timed/write?timeout=soon", INCREMENT), 400, "soon");
     assertThat(getJson(post(2, "timed/lookup?timeout=25s", "{`id`:1}")).at("/row/n").asInt())
         .isEqualTo(1);

@@ -119,19 +119,20 @@ class OverloadBenchmark {
       throws InterruptedException {
     double capacity = measureCapacity(target);
     long startNanos = System.nanoTime();
-    Phase burst = sendOpenLoop(target, factor * capacity, BURST_DURATION);
+    var burst = new Phase();
+    sendOpenLoop(target, factor * capacity, BURST_DURATION, burst);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    var unusedRecovery = sendOpenLoop(target, capacity / 3, TIMEOUT);
-    Phase after = sendOpenLoop(target, capacity / 3, Duration.ofSeconds(3));
-    Thread.sleep(TIMEOUT);
     long succeededCount = burst.getCount(Outcome.SUCCEEDED);
+    sendOpenLoop(target, capacity / 3, TIMEOUT, new Phase());
+    var after = new Phase();
+    sendOpenLoop(target, capacity / 3, Duration.ofSeconds(3), after);
+    Thread.sleep(TIMEOUT);
     System.out.printf(
         "%s: capacity %,.0f/s; offered %.1f times that; %.0f%% of the capacity succeeded; %.2f%% of %,d failures unknown; from 2 s after the burst: %d failures, p99 %d ms%n",
         name,
         capacity,
-        (succeededCount + burst.countFailures()) / seconds / capacity,
-        // The queue of the burst's end is served for up to one more timeout.
-        100 * succeededCount / (seconds + TIMEOUT.toSeconds()) / capacity,
+        burst.counts.size() / seconds / capacity,
+        100 * succeededCount / seconds / capacity,
         100.0 * burst.getCount(Outcome.UNKNOWN) / Math.max(1, burst.countFailures()),
         burst.countFailures(),
         after.countFailures(),
@@ -158,8 +159,7 @@ class OverloadBenchmark {
     return phase.getCount(Outcome.SUCCEEDED) * 1e9 / (System.nanoTime() - startNanos);
   }
 
-  private Phase sendOpenLoop(RequestTarget target, double rate, Duration duration) {
-    var phase = new Phase();
+  private void sendOpenLoop(RequestTarget target, double rate, Duration duration, Phase phase) {
     long startNanos = System.nanoTime();
     for (long index = 0; System.nanoTime() - startNanos < duration.toNanos(); index++) {
       long dueNanos = startNanos + (long) (index * ROWS_PER_REQUEST * 1e9 / rate);
@@ -172,7 +172,6 @@ class OverloadBenchmark {
                 Math.max(0, System.nanoTime() - dueNanos) / 1_000_000, count);
           });
     }
-    return phase;
   }
 
   private long[] drawKeys() {

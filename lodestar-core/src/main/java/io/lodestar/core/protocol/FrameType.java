@@ -9,7 +9,10 @@ public final class FrameType {
 
   // 16 to 31: writes and lookups.
 
-  /** Asks a shard for a {@link #PONG}, to tell a silent shard from a busy one. */
+  /**
+   * Asks a shard for a {@link #PONG}, to tell a silent shard from a busy one. As a connection's
+   * first frame, it declares the {@link Priority}.
+   */
   public static final int PING = 16;
 
   public static final int PONG = 17;

@@ -2,6 +2,9 @@ package io.lodestar.server.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import io.lodestar.client.Table;
@@ -15,6 +18,7 @@ import io.lodestar.server.http.HttpException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -37,6 +41,12 @@ final class JsonExchanges {
 
   private final ByteBudget bodyBudget;
   private final ByteBudget resultBudget;
+
+  /** By path and priority. Only a permitted request for an existing table creates one. */
+  private final LoadingCache<List<?>, RequestGate> gates =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(MAX_TIMEOUT.multipliedBy(2))
+          .build(CacheLoader.from(() -> new RequestGate(System.nanoTime())));
 
   JsonExchanges(MemoryBudget memory) {
     bodyBudget =
@@ -68,14 +78,45 @@ final class JsonExchanges {
         call.getQueryParameter(TIMEOUT_PARAMETER).map(JsonExchanges::parseTimeout);
     serveBody(
         call,
-        (body, results) ->
-            name.serveRequest(
-                table ->
-                    handler.computeResult(
-                        timeout.map(total -> applyTimeout(table, total, startNanos)).orElse(table),
-                        body,
-                        results)),
-        ObjectArrays.concat(parameterNames, TIMEOUT_PARAMETER));
+        (body, results) -> {
+          Function<Table, Object> request = table -> handler.computeResult(table, body, results);
+          return timeout.isEmpty()
+              ? name.serveRequest(request)
+              : serveInTime(call, name, request, body.length, timeout.get(), startNanos);
+        },
+        ObjectArrays.concat(
+            parameterNames,
+            new String[] {TIMEOUT_PARAMETER, TableApi.PRIORITY_PARAMETER},
+            String.class));
+  }
+
+  /** Refuses a request that cannot finish within {@code timeout} before its body is parsed. */
+  private Object serveInTime(
+      HttpCall call,
+      NamedTable name,
+      Function<Table, Object> request,
+      int bodyBytes,
+      Duration timeout,
+      long startNanos) {
+    RequestGate gate =
+        gates.getUnchecked(
+            List.of(call.getPathSegments(), call.getQueryParameter(TableApi.PRIORITY_PARAMETER)));
+    long nowNanos = System.nanoTime();
+    Duration remaining = timeout.minusNanos(nowNanos - startNanos);
+    if (remaining.compareTo(timeout.dividedBy(2)) < 0
+        || !gate.tryStartRequest(bodyBytes, remaining.toNanos(), nowNanos)) {
+      throw new HttpException(
+          503, "the node cannot serve the request within timeout=" + timeout.toMillis() + "ms");
+    }
+    boolean isServed = false;
+    try {
+      Object result =
+          name.serveRequest(table -> request.apply(table.withRequestTimeout(remaining)));
+      isServed = true;
+      return result;
+    } finally {
+      gate.finishRequest(bodyBytes, isServed, startNanos, System.nanoTime());
+    }
   }
 
   private static Duration parseTimeout(String text) {
@@ -85,16 +126,6 @@ final class JsonExchanges {
         "timeout=%s is outside 10ms..30s",
         text);
     return timeout;
-  }
-
-  /** Refuses a request that has waited for half of its timeout, before its body is parsed. */
-  private static Table applyTimeout(Table table, Duration timeout, long startNanos) {
-    Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
-    if (remaining.compareTo(timeout.dividedBy(2)) < 0) {
-      throw new HttpException(
-          503, "the node cannot serve the request within timeout=" + timeout.toMillis() + "ms");
-    }
-    return table.withRequestTimeout(remaining);
   }
 
   private Object handleBody(HttpCall call, Function<byte[], Object> handler) throws IOException {

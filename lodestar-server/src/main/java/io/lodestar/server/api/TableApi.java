@@ -10,6 +10,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.api.TableCache.NamedTable;
 import io.lodestar.server.config.Settings;
@@ -32,15 +33,19 @@ public final class TableApi {
     void serve(HttpCall call, T table) throws IOException;
   }
 
+  static final String PRIORITY_PARAMETER = "priority";
+
   private final Supplier<Lodestar> client;
   private final TableCache tables;
+  private final TableCache lowPriorityTables;
   private final ListingLimiter listings = new ListingLimiter();
   private final RowRoutes rows;
   private final WriteRoutes writes;
   private final ReaderRoutes readers;
   private final QueryRoutes queries;
 
-  private TableApi(NodeContext node, Supplier<Lodestar> client) {
+  private TableApi(
+      NodeContext node, Supplier<Lodestar> client, Supplier<Lodestar> lowPriorityClient) {
     long heapBytes = node.config().getMachine().heapBytes();
     var exchanges = new JsonExchanges(node.memory());
     rows = new RowRoutes(exchanges);
@@ -51,10 +56,15 @@ public final class TableApi {
             heapBytes, node.memory(), readers, node.config().get(Settings.HTTP_STREAM_DURATION));
     this.client = client;
     tables = new TableCache(() -> node.metadata().get(), client);
+    lowPriorityTables = new TableCache(() -> node.metadata().get(), lowPriorityClient);
   }
 
-  public static void addHandlers(HttpEndpoint http, NodeContext node, Supplier<Lodestar> client) {
-    http.addHandler("/v1/tables", new TableApi(node, client)::handle);
+  public static void addHandlers(
+      HttpEndpoint http,
+      NodeContext node,
+      Supplier<Lodestar> client,
+      Supplier<Lodestar> lowPriorityClient) {
+    http.addHandler("/v1/tables", new TableApi(node, client, lowPriorityClient)::handle);
     http.addAnonymousHandler(
         "/v1/openapi.yaml",
         call -> {
@@ -179,7 +189,9 @@ public final class TableApi {
       throws IOException {
     call.checkMethod("POST");
     call.checkPermission(permission, name);
-    route.serve(call, tables.resolveName(name));
+    Priority priority =
+        call.getQueryParameter(PRIORITY_PARAMETER).map(Priority::parse).orElse(Priority.NORMAL);
+    route.serve(call, (priority == Priority.LOW ? lowPriorityTables : tables).resolveName(name));
   }
 
   private static Map<String, Object> describeTable(TableInfo table) {

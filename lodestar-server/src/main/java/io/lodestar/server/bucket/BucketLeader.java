@@ -366,6 +366,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     WriteRequestBatch batch = pending.batch;
     ByteReader input = workspace.operations;
     long readCount = loader.getStartedReadCount();
+    loader.setLowPriority(pending.responder.isLowPriority());
     if (batch.hasIdempotencyKey()) {
       keys.startResult(batch);
     } else {

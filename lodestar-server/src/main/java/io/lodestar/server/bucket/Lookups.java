@@ -150,6 +150,11 @@ final class Lookups {
     }
 
     @Override
+    public boolean isLowPriority() {
+      return responder.isLowPriority();
+    }
+
+    @Override
     public boolean isExpired() {
       return context.loop().getNanoTime() - deadlineNanos >= 0;
     }
@@ -309,7 +314,9 @@ final class Lookups {
     }
     if (page == null) {
       // A disk read then overlaps the confirmation of leadership.
-      index.preload(key, hash);
+      if (!responder.isLowPriority()) {
+        index.preload(key, hash);
+      }
       replica.confirmLeadership(new KeyLookup(responder, tag, hash, key, cost, deadlineNanos));
     } else {
       replica.confirmLeadership(new PrefixLookup(responder, tag, hash, key, page, cost));

@@ -134,6 +134,7 @@ final class RequestBatchQueue {
     while (!unreadBatches.isEmpty() && !loader.isFull()) {
       PendingRequestBatch pending = unreadBatches.getFirst();
       pending.wrapWrites(input, Math.max(pending.position, pending.prefetchPosition));
+      loader.setLowPriority(pending.responder.isLowPriority());
       if (pending.batch.isExpired(nowNanos)) {
         input.skip(input.getRemaining());
       }

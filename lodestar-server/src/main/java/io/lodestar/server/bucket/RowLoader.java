@@ -36,6 +36,7 @@ final class RowLoader implements RowSource {
   private long startedReadCount;
   private int lastValueLength;
   private boolean isPrefetching;
+  private boolean isLowPriority;
   private boolean closed;
 
   RowLoader(
@@ -97,6 +98,11 @@ final class RowLoader implements RowSource {
     isPrefetching = newIsPrefetching;
   }
 
+  /** Sets the priority of the reads that start from now on. */
+  void setLowPriority(boolean newIsLowPriority) {
+    isLowPriority = newIsLowPriority;
+  }
+
   /** Drops the reference to the last row that was found. */
   void releaseInput() {
     indexRow.clear();
@@ -148,6 +154,7 @@ final class RowLoader implements RowSource {
   private void startRead(
       ByteBuffer keyBuffer, byte[] key, int keyOffset, int keyLength, long hash) {
     boolean isPrefetch = isPrefetching;
+    boolean yields = isLowPriority;
     rows.getIndex()
         .read(
             key,
@@ -181,6 +188,11 @@ final class RowLoader implements RowSource {
                     && (isPrefetch || !memory.tryAcquireOverflow(RowLoader.this))) {
                   releaseRow(loadedRows.remove(keyBuffer));
                 }
+              }
+
+              @Override
+              public boolean isLowPriority() {
+                return yields;
               }
 
               @Override

@@ -3,6 +3,7 @@ package io.lodestar.server.node;
 import com.google.common.base.Suppliers;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.server.api.TableApi;
 import io.lodestar.server.catalog.IcebergCatalog;
 import io.lodestar.server.config.Settings;
@@ -23,6 +24,10 @@ final class HttpServices {
     // In an environment of its own, a failure of this client does not halt the node.
     Supplier<Lodestar> client = Suppliers.memoize(() -> Lodestar.connectToCluster(config));
     http.addHandler(IcebergCatalog.PATH, new IcebergCatalog(node, services.getHistory(), client));
-    TableApi.addHandlers(http, node, client);
+    TableApi.addHandlers(
+        http,
+        node,
+        client,
+        Suppliers.memoize(() -> Lodestar.connectToCluster(config.withPriority(Priority.LOW))));
   }
 }

@@ -3,6 +3,7 @@ package io.lodestar.server.shard;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.Connection;
@@ -16,9 +17,7 @@ import java.util.function.BiConsumer;
 /** A shard's state for the requests of one connection: credit, waiting writes and responses. */
 final class ClientEndpoint implements Responder {
   private final Caller caller;
-  private final CreditPool writePool;
-  private final CreditPool lookupPool;
-
+  private final Admission admission;
   private final ResponseBuffer responses;
   private final CreditPool.Account writeCredit;
   private final CreditPool.Account lookupCredit;
@@ -29,19 +28,15 @@ final class ClientEndpoint implements Responder {
       ReplicaHost host,
       Connection connection,
       MemoryAccount responseMemory,
-      CreditPool writePool,
-      CreditPool lookupPool,
-      WriteScheduler scheduler,
+      Admission admission,
       BiConsumer<ClientEndpoint, List<WriteRequestBatch>> evaluator) {
-    this.writePool = writePool;
-    this.lookupPool = lookupPool;
-
+    this.admission = admission;
     caller = connection.getCaller();
     responses =
         new ResponseBuffer(loop, host, connection, responseMemory, this::writeAnnouncements);
-    writeCredit = writePool.openAccount(responses::requestFlush);
-    lookupCredit = lookupPool.openAccount(responses::requestFlush);
-    writes = scheduler.openSource(batches -> evaluator.accept(this, batches));
+    writeCredit = admission.writeCredit().openAccount(responses::requestFlush);
+    lookupCredit = admission.lookupCredit().openAccount(responses::requestFlush);
+    writes = admission.scheduler().openSource(batches -> evaluator.accept(this, batches));
   }
 
   Caller getCaller() {
@@ -80,6 +75,10 @@ final class ClientEndpoint implements Responder {
     responses.addSendListener(listener);
   }
 
+  void recordLookups(long nowNanos) {
+    admission.scheduler().recordRequest(nowNanos);
+  }
+
   void onWritable() {
     responses.onWritable();
   }
@@ -102,13 +101,18 @@ final class ClientEndpoint implements Responder {
 
   @Override
   public void finishBatch(WriteRequestBatch batch) {
-    writePool.release(batch.groupId(), batch.getCost());
+    admission.writeCredit().release(batch.groupId(), batch.getCost());
     writes.finishBatch(batch);
   }
 
   @Override
   public void finishLookup(long groupId, int cost) {
-    lookupPool.release(groupId, cost);
+    admission.lookupCredit().release(groupId, cost);
+  }
+
+  @Override
+  public boolean isLowPriority() {
+    return admission.priority() == Priority.LOW;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.lodestar.server.shard;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import java.util.Map;
@@ -19,19 +20,15 @@ final class InboundConnection implements ConnectionListener {
 
   private final Map<Integer, FrameHandler> handlers;
   private final RequestDispatcher dispatcher;
-  private final ClientEndpoint client;
+  private @Nullable ClientEndpoint client;
   private @Nullable ConnectionListener peer;
 
   InboundConnection(
-      Shard shard,
-      RequestDispatcher dispatcher,
-      Map<Integer, FrameHandler> handlers,
-      Connection connection) {
+      Shard shard, RequestDispatcher dispatcher, Map<Integer, FrameHandler> handlers) {
     this.shard = shard;
 
     this.handlers = handlers;
     this.dispatcher = dispatcher;
-    client = dispatcher.openEndpoint(connection);
   }
 
   @Override
@@ -47,6 +44,9 @@ final class InboundConnection implements ConnectionListener {
     if (peer != null) {
       peer.onFrame(connection, frame);
       return;
+    }
+    if (client == null) {
+      client = dispatcher.openEndpoint(connection, Priority.fromFirstFrame(frame));
     }
     switch (type) {
       case FrameType.PING -> {
@@ -73,7 +73,7 @@ final class InboundConnection implements ConnectionListener {
   public void onWritable(Connection connection) {
     if (peer != null) {
       peer.onWritable(connection);
-    } else {
+    } else if (client != null) {
       client.onWritable();
       handlers.values().stream().distinct().forEach(handler -> handler.onWritable(connection));
     }
@@ -84,7 +84,9 @@ final class InboundConnection implements ConnectionListener {
     if (peer != null) {
       peer.onClose(connection, cause);
     }
-    client.onClose();
+    if (client != null) {
+      client.onClose();
+    }
     handlers.values().stream().distinct().forEach(handler -> handler.onClose(connection));
   }
 }

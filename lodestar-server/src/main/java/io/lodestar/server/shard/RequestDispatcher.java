@@ -8,6 +8,7 @@ import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
@@ -40,9 +41,8 @@ final class RequestDispatcher {
   private final ReplicaHost host;
   private final ByteReader input = new ByteReader();
   private final EventLoop loop;
-  private final CreditPool writeCredit;
-  private final CreditPool lookupCredit;
-  private final WriteScheduler scheduler;
+  private final Admission normalAdmission;
+  private final Admission lowAdmission;
   private final MemoryAccount responseMemory;
   private final MemorySampler memorySampler;
   private final RequestTracer writeTracer;
@@ -64,13 +64,16 @@ final class RequestDispatcher {
     this.loop = loop;
     this.memorySampler = memorySampler;
     responseMemory = memory.openAccount(MemoryPool.RESPONSE_BUFFERS, shardCount);
-    writeCredit =
-        new CreditPool(loop, RequestKind.WRITE, memory.openAccount(MemoryPool.WRITES, shardCount));
-    lookupCredit =
-        new CreditPool(
-            loop, RequestKind.LOOKUP, memory.openAccount(MemoryPool.LOOKUPS, shardCount));
-    scheduler =
+    var scheduler =
         new WriteScheduler(loop, host.getSlices(), host::getBacklogBytes, host::getRoundTripNanos);
+    normalAdmission = Admission.create(loop, Priority.NORMAL, memory, shardCount, scheduler);
+    lowAdmission =
+        Admission.create(
+            loop,
+            Priority.LOW,
+            memory,
+            shardCount,
+            scheduler.createLowPriorityScheduler(host.getSlices()));
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;
@@ -81,18 +84,16 @@ final class RequestDispatcher {
   }
 
   long getUsedBytes() {
-    return writeCredit.getUsedBytes() + lookupCredit.getUsedBytes();
+    return normalAdmission.getUsedBytes() + lowAdmission.getUsedBytes();
   }
 
-  ClientEndpoint openEndpoint(Connection connection) {
+  ClientEndpoint openEndpoint(Connection connection, Priority priority) {
     return new ClientEndpoint(
         loop,
         host,
         connection,
         responseMemory,
-        writeCredit,
-        lookupCredit,
-        scheduler,
+        priority == Priority.LOW ? lowAdmission : normalAdmission,
         this::submitBatches);
   }
 
@@ -167,6 +168,7 @@ final class RequestDispatcher {
   void dispatchLookups(ClientEndpoint client, byte[] frame) {
     input.wrap(frame, 1, frame.length - 1);
     long nowNanos = loop.getNanoTime();
+    client.recordLookups(nowNanos);
     while (input.hasRemaining()) {
       int kind = input.readByte();
       if (kind != LookupRequests.KEY && kind != LookupRequests.PREFIX) {

@@ -93,6 +93,11 @@ final class RequestTracer {
     }
 
     @Override
+    public boolean isLowPriority() {
+      return client.isLowPriority();
+    }
+
+    @Override
     public RequestTrace getTrace() {
       return trace;
     }

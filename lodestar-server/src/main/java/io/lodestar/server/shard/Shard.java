@@ -224,7 +224,7 @@ public final class Shard {
 
   /** Returns the listener of a new connection, from a client or a peer. */
   public ConnectionListener accept(Connection connection) {
-    return new InboundConnection(this, dispatcher, frameHandlers, connection);
+    return new InboundConnection(this, dispatcher, frameHandlers);
   }
 
   /**

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * evaluation and result. Replication is first in, first out, so a queue there would delay every
  * client alike. The frames of light connections bypass the order and the window, within a limit of
  * their own. See journal/admission.md.
+ *
+ * <p>Connections of low priority have a scheduler of their own. While the shard has other requests,
+ * it only fills the window up to {@link #SHARED_WINDOW_BYTES}. See journal/priorities.md.
  */
 final class WriteScheduler {
   /** A connection is light while its unanswered writes and its bursts cost no more than this. */
@@ -30,8 +33,8 @@ final class WriteScheduler {
   /** A connection is light again at most this long after its last frame. */
   private static final long MAX_RATE_DEBT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The limit on unanswered priority frames. The rest of the window stays with the fair queue. */
-  static final long MAX_PRIORITY_BYTES = WriteWindow.MIN_BYTES / 4;
+  /** The limit on unanswered bypassing frames. The rest of the window stays with the fair queue. */
+  static final long MAX_BYPASS_BYTES = WriteWindow.MIN_BYTES / 4;
 
   /** A slow bucket takes no more of the window than this. */
   private static final long MAX_BUCKET_SHARE_BYTES = WriteWindow.MIN_BYTES / 2;
@@ -45,6 +48,12 @@ final class WriteScheduler {
   /** A bucket without a result for one to two intervals is stalled, and leaves the window. */
   private static final long STALL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** About one round of work, which is then all that a request of normal priority waits behind. */
+  static final long SHARED_WINDOW_BYTES = 512 << 10;
+
+  /** Low priority gets the whole window after this long without a request of normal priority. */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private record Frame(
       Source source, List<WriteRequestBatch> batches, int cost, long arrivalNanos) {}
 
@@ -54,7 +63,7 @@ final class WriteScheduler {
     private final Consumer<List<WriteRequestBatch>> evaluator;
 
     private long unansweredBytes;
-    private long unansweredPriorityBytes;
+    private long unansweredBypassBytes;
     private long queueingNanos;
 
     /** When the frames so far would have been sent at a light connection's highest rate. */
@@ -70,16 +79,19 @@ final class WriteScheduler {
       long debtNanos = Math.max(0, rateDebtEndNanos - nowNanos) + cost * LIGHT_NANOS_PER_BYTE;
       rateDebtEndNanos = nowNanos + Math.min(debtNanos, MAX_RATE_DEBT_NANOS);
       unansweredBytes += cost;
+      recordRequest(nowNanos);
       boolean isLight =
-          unansweredBytes <= MAX_LIGHT_BYTES && debtNanos <= MAX_LIGHT_BYTES * LIGHT_NANOS_PER_BYTE;
+          normalScheduler == null
+              && unansweredBytes <= MAX_LIGHT_BYTES
+              && debtNanos <= MAX_LIGHT_BYTES * LIGHT_NANOS_PER_BYTE;
       if (isLight) {
         window.recordLightFrame(windowUsedBytes, nowNanos);
       }
       var frame = new Frame(this, batches, cost, nowNanos);
-      if (isLight && frames.isEmpty() && priorityBytes + cost <= MAX_PRIORITY_BYTES) {
-        unansweredPriorityBytes += cost;
-        priorityBytes += cost;
-        priorityFrames.addLast(frame);
+      if (isLight && frames.isEmpty() && bypassBytes + cost <= MAX_BYPASS_BYTES) {
+        unansweredBypassBytes += cost;
+        bypassBytes += cost;
+        bypassFrames.addLast(frame);
       } else {
         frames.addLast(frame);
         if (frames.size() == 1) {
@@ -96,21 +108,24 @@ final class WriteScheduler {
 
     void finishBatch(WriteRequestBatch batch) {
       unansweredBytes -= batch.getCost();
-      long releasedBytes = Math.min(batch.getCost(), unansweredPriorityBytes);
-      unansweredPriorityBytes -= releasedBytes;
-      priorityBytes -= releasedBytes;
+      long releasedBytes = Math.min(batch.getCost(), unansweredBypassBytes);
+      unansweredBypassBytes -= releasedBytes;
+      bypassBytes -= releasedBytes;
       releaseWindow(batch);
     }
   }
 
   /** The request batches of one bucket that are between evaluation and result. */
-  private static final class BucketLoad {
+  private final class BucketLoad {
     long byteCount;
     boolean progressed = true;
     boolean stalled;
 
     long getShareBytes() {
-      return stalled ? 0 : Math.min(byteCount, MAX_BUCKET_SHARE_BYTES);
+      if (stalled) {
+        return 0;
+      }
+      return normalScheduler == null ? Math.min(byteCount, MAX_BUCKET_SHARE_BYTES) : byteCount;
     }
   }
 
@@ -118,13 +133,17 @@ final class WriteScheduler {
   private final LongSupplier backlogBytes;
   private final SliceScheduler.Task task;
   private final WriteWindow window;
+
+  /** The scheduler to which this one yields, if it is that of low priority. */
+  private final @Nullable WriteScheduler normalScheduler;
+
   private final FairQueue<Source> sources = new FairQueue<>();
   private final Long2ObjectOpenHashMap<BucketLoad> loads = new Long2ObjectOpenHashMap<>();
 
   /** These precede every frame of {@link #sources}, which keeps the order of each connection. */
-  private final ArrayDeque<Frame> priorityFrames = new ArrayDeque<>();
+  private final ArrayDeque<Frame> bypassFrames = new ArrayDeque<>();
 
-  private long priorityBytes;
+  private long bypassBytes;
 
   /** The sum of the buckets' shares. */
   private long windowUsedBytes;
@@ -137,6 +156,7 @@ final class WriteScheduler {
   /** The source whose turn continues with its next frame. It is not in {@link #sources}. */
   private @Nullable Source currentSource;
 
+  private long lastRequestNanos;
   private int turnBytes;
   private boolean stallCheckScheduled;
 
@@ -146,10 +166,30 @@ final class WriteScheduler {
       SliceScheduler slices,
       LongSupplier backlogBytes,
       LongSupplier roundTripNanos) {
-    window = new WriteWindow(roundTripNanos);
+    this(loop, slices, backlogBytes, new WriteWindow(roundTripNanos), null);
+  }
+
+  private WriteScheduler(
+      EventLoop loop,
+      SliceScheduler slices,
+      LongSupplier backlogBytes,
+      WriteWindow window,
+      @Nullable WriteScheduler normalScheduler) {
+    this.window = window;
+    this.normalScheduler = normalScheduler;
+    lastRequestNanos = loop.getNanoTime() - IDLE_NANOS;
     this.loop = loop;
     this.backlogBytes = backlogBytes;
     task = slices.newTask(this::evaluateNextFrame);
+  }
+
+  WriteScheduler createLowPriorityScheduler(SliceScheduler slices) {
+    return new WriteScheduler(loop, slices, backlogBytes, new WriteWindow(() -> 0), this);
+  }
+
+  /** Notes a write or lookup of this scheduler's priority. */
+  void recordRequest(long nowNanos) {
+    lastRequestNanos = nowNanos;
   }
 
   Source openSource(Consumer<List<WriteRequestBatch>> evaluator) {
@@ -180,9 +220,19 @@ final class WriteScheduler {
 
   private boolean canEvaluate() {
     boolean hasQueuedFrame = currentSource != null || !sources.isEmpty();
-    return (!priorityFrames.isEmpty()
-            || (hasQueuedFrame && windowUsedBytes < window.getLimitBytes()))
+    return (!bypassFrames.isEmpty() || (hasQueuedFrame && hasWindowSpace()))
         && backlogBytes.getAsLong() <= MAX_BACKLOG_BYTES;
+  }
+
+  /** Low priority always gets one frame, so that it is never starved into timeouts. */
+  private boolean hasWindowSpace() {
+    if (normalScheduler == null
+        || loop.getNanoTime() - normalScheduler.lastRequestNanos >= IDLE_NANOS) {
+      return windowUsedBytes < window.getLimitBytes();
+    }
+    return windowUsedBytes == 0
+        || (normalScheduler.sources.isEmpty()
+            && windowUsedBytes + normalScheduler.windowUsedBytes < SHARED_WINDOW_BYTES);
   }
 
   private boolean evaluateNextFrame() {
@@ -190,7 +240,7 @@ final class WriteScheduler {
     if (!canEvaluate()) {
       return false;
     }
-    Frame frame = priorityFrames.isEmpty() ? removeQueuedFrame() : priorityFrames.removeFirst();
+    Frame frame = bypassFrames.isEmpty() ? removeQueuedFrame() : bypassFrames.removeFirst();
     long nowNanos = loop.getNanoTime();
     frame.source().queueingNanos = nowNanos - frame.arrivalNanos();
     if (timedBatch == null) {
@@ -246,7 +296,7 @@ final class WriteScheduler {
       }
       load.progressed = false;
     }
-    if (!sources.isEmpty() || !priorityFrames.isEmpty() || !loads.isEmpty()) {
+    if (!sources.isEmpty() || !bypassFrames.isEmpty() || !loads.isEmpty()) {
       task.request();
     }
   }

@@ -40,7 +40,7 @@ paths:
               schema: {$ref: "#/components/schemas/Table"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/write:
-    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
     post:
       operationId: write
       summary: Applies one operation or atomic batch. Needs the write permission.
@@ -70,7 +70,7 @@ paths:
               schema: {$ref: "#/components/schemas/WriteResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/multi-write:
-    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
     post:
       operationId: multiWrite
       summary: Applies many independent operations or batches, each bucket's in order. Needs the write permission.
@@ -109,7 +109,7 @@ paths:
                         - $ref: "#/components/schemas/WriteFailure"
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/lookup:
-    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
     post:
       operationId: lookup
       summary: Returns the row of one primary key. Needs the read permission.
@@ -126,7 +126,7 @@ paths:
               schema: {$ref: "#/components/schemas/LookupResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/multi-get:
-    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
     post:
       operationId: multiGet
       summary: Returns the rows of many primary keys. Needs the read permission.
@@ -147,7 +147,7 @@ paths:
                   results: {type: array, items: {$ref: "#/components/schemas/LookupResult"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/scan-bucket-key:
-    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}]
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
     post:
       operationId: scanBucketKey
       summary: Returns a page of the rows that share a bucket key, from the index. Needs the read permission.
@@ -322,6 +322,11 @@ components:
     certificate: {type: mutualTLS}
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string}}
+    priority:
+      name: priority
+      in: query
+      description: With low, the request gets the capacity that others leave.
+      schema: {type: string, enum: [normal, low], default: normal}
     timeout:
       name: timeout
       in: query

@@ -51,11 +51,11 @@ class WriteSchedulerTest {
   }
 
   @Test
-  void priorityFramesHaveALimitUntilTheyAreAnswered() {
+  void bypassingFramesHaveALimitUntilTheyAreAnswered() {
     List<WriteScheduler.Source> unused = fillWindow();
     evaluated.clear();
     int cost = 8 << 10;
-    int maxFrameCount = (int) (WriteScheduler.MAX_PRIORITY_BYTES / cost);
+    int maxFrameCount = (int) (WriteScheduler.MAX_BYPASS_BYTES / cost);
     WriteScheduler.Source first = openSource();
     WriteRequestBatch firstBatch = addFrame(first, 1000, cost);
     for (int index = 0; index < 2 * maxFrameCount; index++) {
@@ -125,6 +125,62 @@ class WriteSchedulerTest {
 
     loop.runFor(Duration.ofMillis(400));
     assertThat(evaluated).endsWith(other);
+  }
+
+  @Test
+  void lowPriorityFillsOnlyWhatNormalWritesLeaveOfTheSharedWindow() {
+    WriteScheduler.Source low = openLowPrioritySource();
+    int sharedFrameCount = (int) (WriteScheduler.SHARED_WINDOW_BYTES / FRAME_COST);
+    WriteScheduler.Source normal = openSource();
+    addFrame(normal, 2, FRAME_COST);
+    loop.runFor(Duration.ofMillis(1));
+    for (int frame = 0; frame < 2 * sharedFrameCount; frame++) {
+      addFrame(low, 1, FRAME_COST);
+    }
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize(sharedFrameCount);
+
+    WriteRequestBatch next = addFrame(normal, 1, FRAME_COST);
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize(sharedFrameCount + 1).endsWith(next);
+  }
+
+  @Test
+  void lowPriorityGetsOneFrameAtATimeWhileNormalWritesWait() {
+    List<WriteScheduler.Source> unused = fillWindow();
+    evaluated.clear();
+    WriteScheduler.Source low = openLowPrioritySource();
+    WriteRequestBatch first = addFrame(low, 1000, 500);
+    WriteRequestBatch second = addFrame(low, 1000, 500);
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).containsExactly(first);
+
+    low.finishBatch(first);
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).containsExactly(first, second);
+  }
+
+  @Test
+  void lowPriorityGetsTheWholeWindowOnlyWithoutRecentLookups() {
+    scheduler.recordRequest(loop.getNanoTime());
+    WriteScheduler.Source low = openLowPrioritySource();
+    for (int frame = 0; frame < 2 * WINDOW_FRAME_COUNT; frame++) {
+      addFrame(low, 1, FRAME_COST);
+    }
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize((int) (WriteScheduler.SHARED_WINDOW_BYTES / FRAME_COST));
+
+    for (int finishedCount = 0; finishedCount < 21; finishedCount++) {
+      low.finishBatch(evaluated.removeFirst());
+      loop.runFor(Duration.ofMillis(100));
+    }
+    assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT);
+  }
+
+  private WriteScheduler.Source openLowPrioritySource() {
+    return scheduler
+        .createLowPriorityScheduler(new SliceScheduler(loop))
+        .openSource(evaluated::addAll);
   }
 
   /** Returns 600 connections with one frame each, of which most wait for the window. */

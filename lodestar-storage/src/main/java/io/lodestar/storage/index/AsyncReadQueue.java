@@ -1,5 +1,7 @@
 package io.lodestar.storage.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.AsyncReader;
 import io.lodestar.storage.index.engine.IndexEngine;
@@ -24,7 +26,8 @@ final class AsyncReadQueue {
   private final int maxDepth;
   private final Runnable onDiskUse;
   private final Consumer<ReadQueue.Request> blockingReads;
-  private final ArrayDeque<ReadQueue.Request> waiting = new ArrayDeque<>();
+  private final WaitingReads waiting = new WaitingReads(ArrayDeque::new);
+  private int waitingCount;
   private final ArrayDeque<ReadQueue.Request> decided = new ArrayDeque<>();
   private final @Nullable AsyncReader reader;
   private boolean isClosed;
@@ -51,6 +54,7 @@ final class AsyncReadQueue {
       return false;
     }
     waiting.addAll(requests);
+    waitingCount += requests.size();
     advanceReads();
     return true;
   }
@@ -72,11 +76,12 @@ final class AsyncReadQueue {
     if (reader == null || isClosed) {
       return;
     }
-    int depth = Math.clamp(waiting.size() / BACKLOG_RATIO, initialDepth, maxDepth);
+    int depth = Math.clamp(waitingCount / BACKLOG_RATIO, initialDepth, maxDepth);
     // If the kernel refuses all reads, no completion follows that would start the others.
     do {
       while (reader.getPendingCount() < depth && !waiting.isEmpty()) {
-        ReadQueue.Request request = waiting.remove();
+        ReadQueue.Request request = requireNonNull(waiting.poll());
+        waitingCount--;
         if (request.skipIfExpired()) {
           decided.add(request);
         } else {

@@ -72,6 +72,11 @@ public interface BucketIndex {
     }
 
     default void onExpired() {}
+
+    /** Returns whether the read yields to the others of its {@link ReadPurpose}. */
+    default boolean isLowPriority() {
+      return false;
+    }
   }
 
   /** Returns the state of the last durable flush, or null if the index is new, cleared or lost. */

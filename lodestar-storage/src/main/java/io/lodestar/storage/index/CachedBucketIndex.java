@@ -558,6 +558,12 @@ final class CachedBucketIndex implements BucketIndex {
     }
 
     @Override
+    public boolean isLowPriority() {
+      ReadCallback receiver = callback;
+      return receiver != null && receiver.isLowPriority();
+    }
+
+    @Override
     public boolean skipIfExpired() {
       ReadCallback receiver = callback;
       skipped = receiver != null && receiver.isExpired();

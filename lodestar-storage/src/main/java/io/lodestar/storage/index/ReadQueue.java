@@ -24,6 +24,9 @@ final class ReadQueue {
   interface Request {
     RowLookup getLookup();
 
+    /** Returns whether the request yields to the others; see {@link WaitingReads}. */
+    boolean isLowPriority();
+
     /** Returns whether the request must complete without its lookup. Runs on any thread. */
     boolean skipIfExpired();
 
@@ -36,6 +39,11 @@ final class ReadQueue {
     @Override
     public RowLookup getLookup() {
       return request.getLookup();
+    }
+
+    @Override
+    public boolean isLowPriority() {
+      return request.isLowPriority();
     }
 
     @Override
@@ -71,7 +79,7 @@ final class ReadQueue {
   private final int initialBatchSize;
   private final int maxBatchSize;
   private final int maxWorkerCount;
-  private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
+  private final WaitingReads waiting = new WaitingReads(ConcurrentLinkedQueue::new);
   private final Queue<Request> completed = new ConcurrentLinkedQueue<>();
   private final AtomicInteger waitingCount = new AtomicInteger();
   private final AtomicInteger workerCount = new AtomicInteger();

@@ -233,8 +233,10 @@ abstract class BucketQueue {
   }
 
   /** Returns the exception for a refusal that a retry would get too, or null for any other. */
-  static @Nullable LodestarException toPermanentFailure(Refusal refusal, String message) {
+  final @Nullable LodestarException toPermanentFailure(
+      Request request, Refusal refusal, String message) {
     return switch (refusal) {
+      case EXPIRED -> getOverloadException(request);
       case INVALID -> new LodestarException(ErrorCode.INVALID_ARGUMENT, message);
       case PERMISSION_DENIED -> new LodestarException(ErrorCode.PERMISSION_DENIED, message);
       case OUTCOME_UNKNOWN -> new OutcomeUnknownException(message);

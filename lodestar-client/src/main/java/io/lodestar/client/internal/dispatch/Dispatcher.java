@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.dispatch.AbstractWriteQueue.Receiver;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.ShardAddress;
 import io.lodestar.client.internal.routing.TableContext;
@@ -45,7 +46,7 @@ public final class Dispatcher {
   /** The newest shared channel to each node. */
   private final Map<Address, NodeChannel> sharedChannels = new HashMap<>();
 
-  private final Long2ObjectOpenHashMap<WriteQueue> writeQueues = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Receiver> receivers = new Long2ObjectOpenHashMap<>();
 
   /** The queues that have had a request since the last tick. */
   private final List<BucketQueue> activeQueues = new ArrayList<>();
@@ -56,7 +57,7 @@ public final class Dispatcher {
   /** The completed requests that {@link #budget} still counts. */
   private final List<Request> releasedRequests = new ArrayList<>();
 
-  private long nextWriteQueueId;
+  private long nextReceiverId;
   private int unreleasedRequestCount;
   private boolean ticking;
   private boolean stopped;
@@ -178,14 +179,18 @@ public final class Dispatcher {
     return channel != null && channel.canAdd(target.shard()) && channel.isResponsive();
   }
 
-  WriteQueue newWriteQueue(WriteRequest first) {
-    var queue = new WriteQueue(this, nextWriteQueueId++, first);
-    writeQueues.put(queue.id, queue);
-    return queue;
+  /** Returns the id for the tags of {@code receiver}. */
+  long addReceiver(Receiver receiver) {
+    receivers.put(nextReceiverId, receiver);
+    return nextReceiverId++;
   }
 
-  @Nullable WriteQueue findWriteQueue(long tag) {
-    return writeQueues.get(tag >>> WriteQueue.EPOCH_BITS);
+  void removeReceiver(long id) {
+    receivers.remove(id);
+  }
+
+  @Nullable Receiver findReceiver(long tag) {
+    return receivers.get(AbstractWriteQueue.getReceiverId(tag));
   }
 
   /** Frees a request's share of the buffer, with the next {@link #publishReleasedBytes}. */
@@ -283,7 +288,13 @@ public final class Dispatcher {
     tickLinks(nowNanos);
     activeQueues.removeIf(this::deactivateIfEmpty);
     if (tables.values().removeIf(TableQueues::isDropped)) {
-      writeQueues.values().removeIf(queue -> !queue.active && queue.table.getFailure() != null);
+      receivers
+          .values()
+          .removeIf(
+              receiver ->
+                  receiver instanceof WriteQueue queue
+                      && !queue.active
+                      && queue.table.getFailure() != null);
     }
     publishReleasedBytes();
     ticking = !activeQueues.isEmpty();
@@ -316,9 +327,8 @@ public final class Dispatcher {
       return false;
     }
     queue.deactivate();
-    if (queue instanceof WriteQueue session
-        && (session.idempotent || queue.table.getFailure() != null)) {
-      writeQueues.remove(session.id);
+    if (queue instanceof WriteQueue session && queue.table.getFailure() != null) {
+      removeReceiver(session.id);
     }
     return true;
   }

@@ -123,10 +123,7 @@ final class LookupQueue extends BucketQueue {
 
   void handleRefusal(
       ShardLink source, Lookup lookup, Refusal refusal, long detail, String message) {
-    LodestarException permanentFailure =
-        refusal == Refusal.EXPIRED
-            ? getOverloadException(lookup)
-            : toPermanentFailure(refusal, message);
+    LodestarException permanentFailure = toPermanentFailure(lookup, refusal, message);
     if (permanentFailure != null) {
       failInFlight(lookup, permanentFailure);
       return;

@@ -1,5 +1,6 @@
 package io.lodestar.client.internal.dispatch;
 
+import io.lodestar.client.internal.dispatch.AbstractWriteQueue.Receiver;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
@@ -107,9 +108,9 @@ final class ResponseHandler implements Responses.Handler {
     if (--sampledWriteCount == 0) {
       writeLatency.addSample(dispatcher.getLoop().getNanoTime() - sampleStartNanos);
     }
-    WriteQueue queue = dispatcher.findWriteQueue(tag);
-    if (queue != null) {
-      queue.handleResult(sequence, status, offset, error);
+    Receiver receiver = dispatcher.findReceiver(tag);
+    if (receiver != null) {
+      receiver.handleResult(sequence, status, offset, error);
     }
   }
 
@@ -118,9 +119,9 @@ final class ResponseHandler implements Responses.Handler {
       long tag, long firstSequence, int count, Refusal refusal, long detail, String message) {
     awaitedWriteCount -= count;
     sampledWriteCount = 0;
-    WriteQueue queue = dispatcher.findWriteQueue(tag);
-    if (queue != null) {
-      queue.handleRefusal(link, tag, firstSequence, count, refusal, detail, message);
+    Receiver receiver = dispatcher.findReceiver(tag);
+    if (receiver != null) {
+      receiver.handleRefusal(link, tag, firstSequence, count, refusal, detail, message);
     }
   }
 
@@ -164,9 +165,9 @@ final class ResponseHandler implements Responses.Handler {
         lookup.recordServerTrace(trace, nowNanos);
       }
     } else {
-      WriteQueue queue = dispatcher.findWriteQueue(tag);
-      if (queue != null) {
-        queue.handleTrace(firstSequence, count, trace, nowNanos);
+      Receiver receiver = dispatcher.findReceiver(tag);
+      if (receiver != null) {
+        receiver.handleTrace(firstSequence, count, trace, nowNanos);
       }
     }
   }

@@ -47,8 +47,6 @@ final class ShardLink {
   /** A client with fewer unanswered writes would wait for little gain. */
   private static final int MIN_ADAPTIVE_WRITE_COUNT = 4;
 
-  private static final byte[] PING = {FrameType.PING};
-
   private final Dispatcher dispatcher;
   private final EventLoop loop;
   private final ShardAddress address;
@@ -111,7 +109,7 @@ final class ShardLink {
       separatedTickCount = 0;
       channel = dispatcher.openChannel(address, sharesConnection);
       channel.addLink(this);
-      selectConnection().send(PING, 0, PING.length);
+      sendPing();
     }
   }
 
@@ -160,7 +158,7 @@ final class ShardLink {
     if (channel == null || (state == State.READY && !inUse && !responses.isAwaitingLookups())) {
       silentTickCount = 0;
     } else if (++silentTickCount == PING_TICK_COUNT) {
-      selectConnection().send(PING, 0, PING.length);
+      sendPing();
     } else if (silentTickCount == SUSPECT_TICK_COUNT && channel.getHomeShard() == getShard()) {
       fail(State.SUSPECT, "the node is not responding");
     } else if (silentTickCount == SUSPECT_TICK_COUNT || silentTickCount == CLOSE_TICK_COUNT) {
@@ -218,6 +216,11 @@ final class ShardLink {
   @Override
   public String toString() {
     return address.toString();
+  }
+
+  private void sendPing() {
+    byte[] ping = dispatcher.getConfig().priority().encodePing();
+    selectConnection().send(ping, 0, ping.length);
   }
 
   private Connection selectConnection() {

@@ -3,6 +3,8 @@ package io.lodestar.client.internal.dispatch;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The queues of one table's buckets, each created on first use. */
@@ -11,6 +13,7 @@ final class TableQueues {
   private final TableContext table;
   private final @Nullable WriteQueue[] writeQueues;
   private final @Nullable LookupQueue[] lookupQueues;
+  private final Map<Integer, KeyedWriteQueue> keyedQueues = new HashMap<>();
   private RowReader reader;
 
   TableQueues(Dispatcher dispatcher, TableContext table) {
@@ -27,13 +30,18 @@ final class TableQueues {
 
   /** Adds a request to its bucket's queue, and returns that queue. */
   BucketQueue add(Request request) {
+    if (request instanceof WriteRequest write && write.idempotencyKey != null) {
+      KeyedWriteQueue queue =
+          keyedQueues.computeIfAbsent(
+              write.bucket, unused -> new KeyedWriteQueue(dispatcher, write));
+      queue.add(write);
+      return queue;
+    }
     if (request instanceof WriteRequest write) {
-      WriteQueue queue = write.idempotencyKey == null ? writeQueues[write.bucket] : null;
+      WriteQueue queue = writeQueues[write.bucket];
       if (queue == null) {
-        queue = dispatcher.newWriteQueue(write);
-        if (!queue.idempotent) {
-          writeQueues[write.bucket] = queue;
-        }
+        queue = new WriteQueue(dispatcher, write);
+        writeQueues[write.bucket] = queue;
       }
       queue.add(write);
       return queue;

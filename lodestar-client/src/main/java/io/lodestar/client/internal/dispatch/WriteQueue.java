@@ -6,10 +6,9 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.CreditRequest;
-import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.Refusal;
-import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.RequestTags;
+import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteRequestWriter;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
@@ -24,9 +23,7 @@ import org.jspecify.annotations.Nullable;
  * after any failure resends from the oldest, which the bucket deduplicates. See {@link
  * WriteRequestWriter}.
  */
-final class WriteQueue extends BucketQueue {
-  static final int EPOCH_BITS = 7;
-
+final class WriteQueue extends AbstractWriteQueue implements AbstractWriteQueue.Receiver {
   /** With the cost of the smallest write, this stays far below the limit on unconfirmed writes. */
   private static final int MAX_WINDOW_BYTES = 1 << 20;
 
@@ -38,7 +35,6 @@ final class WriteQueue extends BucketQueue {
    */
   private static final int WINDOW_LIMIT_TICK_COUNT = 50;
 
-  private static final int STALL_TICK_COUNT = 50;
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** An idle queue confirms its results after this many ticks, and gives up after twice as many. */
@@ -48,9 +44,6 @@ final class WriteQueue extends BucketQueue {
   private static final long STAMP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   final long id;
-
-  /** Whether the session id comes from an idempotency key, and the queue holds that one write. */
-  final boolean idempotent;
 
   /** A ring indexed by sequence, which holds {@code [headSequence, tailSequence)}. */
   private @Nullable WriteRequest[] writes = new WriteRequest[4];
@@ -74,11 +67,6 @@ final class WriteQueue extends BucketQueue {
 
   private long detachedSequence;
 
-  /** Counts rewinds, so that the refusals of earlier transmissions cause no further one. */
-  private int epoch;
-
-  private final long fingerprint;
-  private final boolean isKeyScoped;
   private long sessionId;
   private long sessionStamp;
 
@@ -95,7 +83,6 @@ final class WriteQueue extends BucketQueue {
   private boolean confirmationDue;
   private int windowBytes = MAX_WINDOW_BYTES;
   private int inFlightBytes;
-  private int stalledTickCount;
 
   /**
    * The detail of the refusal that limits the window for {@link #windowLimitTickCount} more ticks.
@@ -104,15 +91,11 @@ final class WriteQueue extends BucketQueue {
 
   private int windowLimitTickCount;
 
-  WriteQueue(Dispatcher dispatcher, long id, WriteRequest first) {
-    super(dispatcher, first.table, first.bucket);
-    this.id = id;
-    KeyIdentity key = first.idempotencyKey;
-    idempotent = key != null;
-    fingerprint = first.fingerprint;
-    sessionId = key == null ? dispatcher.getLoop().getRandom().nextLong() : key.id();
-    isKeyScoped = key != null && key.isScoped();
-    sessionStamp = key == null ? dispatcher.getLoop().getCurrentTimeMicros() : key.creationMillis();
+  WriteQueue(Dispatcher dispatcher, WriteRequest first) {
+    super(dispatcher, first);
+    id = dispatcher.addReceiver(this);
+    sessionId = dispatcher.getLoop().getRandom().nextLong();
+    sessionStamp = dispatcher.getLoop().getCurrentTimeMicros();
     stampNanos = dispatcher.getLoop().getNanoTime();
   }
 
@@ -122,7 +105,7 @@ final class WriteQueue extends BucketQueue {
       confirmationDue = false;
       hasUnorderedDeadlines = false;
       lastDeadlineNanos = write.deadlineNanos;
-      if (!idempotent && write.submissionNanos - stampNanos > STAMP_INTERVAL_NANOS) {
+      if (write.submissionNanos - stampNanos > STAMP_INTERVAL_NANOS) {
         moveStamp(write.submissionNanos);
       }
     } else if (write.deadlineNanos - lastDeadlineNanos >= 0) {
@@ -154,11 +137,6 @@ final class WriteQueue extends BucketQueue {
   boolean canSend() {
     return confirmationDue
         || (sendSequence < tailSequence && inFlightBytes < windowBytes && !isAtWindowLimit());
-  }
-
-  @Override
-  RequestKind getKind() {
-    return RequestKind.WRITE;
   }
 
   @Override
@@ -206,13 +184,13 @@ final class WriteQueue extends BucketQueue {
         count == 0 || getWrite(firstSequence).completed
             ? 0
             : getWrite(firstSequence).getServerTimeoutMillis(frames.getSendNanos()),
-        RequestTags.markTraced(getTag(), isTraced),
+        RequestTags.markTraced(getTag(id), isTraced),
         groupId,
         table.getInfo().schema().getId(),
         sessionId,
         sessionStamp,
-        fingerprint,
-        isKeyScoped,
+        WriteFingerprints.NONE,
+        /* isKeyScoped= */ false,
         headSequence,
         firstSequence,
         count);
@@ -222,7 +200,8 @@ final class WriteQueue extends BucketQueue {
     frames.recordWrites(count);
   }
 
-  void handleTrace(long firstSequence, int count, RequestTrace trace, long nowNanos) {
+  @Override
+  public void handleTrace(long firstSequence, int count, RequestTrace trace, long nowNanos) {
     long endSequence = Math.min(firstSequence + count, tailSequence);
     for (long sequence = Math.max(firstSequence, headSequence);
         sequence < endSequence;
@@ -231,28 +210,23 @@ final class WriteQueue extends BucketQueue {
     }
   }
 
-  /** Accepts the result of any transmission, since all of them get the same one. */
-  void handleResult(long sequence, WriteStatus status, long offset, String error) {
+  @Override
+  public void handleResult(long sequence, WriteStatus status, long offset, String error) {
     if (sequence < headSequence || sequence >= tailSequence || getWrite(sequence).completed) {
       return;
     }
     WriteRequest write = getWrite(sequence);
-    recordSuccess();
-    stalledTickCount = 0;
     windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + 2 * write.getCost());
     if (status == WriteStatus.REJECTED) {
       lastRejectedSequence = sequence;
     }
-    if (status == WriteStatus.EXPIRED) {
-      write.completeWithoutEffect(getOverloadException(write));
-    } else {
-      write.complete(status, offset, error);
-    }
+    completeWrite(write, status, offset, error);
     removeCompletedWrites();
     requestSend();
   }
 
-  void handleRefusal(
+  @Override
+  public void handleRefusal(
       ShardLink source,
       long tag,
       long firstSequence,
@@ -268,13 +242,11 @@ final class WriteQueue extends BucketQueue {
         getWrite(sequence).openTransmissionCount--;
       }
     }
-    if (tag != getTag() || endSequence <= headSequence) {
+    if (tag != getTag(id) || endSequence <= headSequence) {
       return;
     }
     LodestarException permanentFailure =
-        refusal == Refusal.EXPIRED
-            ? getOverloadException(getWrite(headSequence))
-            : toPermanentFailure(refusal, message);
+        toPermanentFailure(getWrite(headSequence), refusal, message);
     // Only a prefix may fail: the bucket skips a sequence only below the confirmed one.
     if (permanentFailure != null && firstSequence <= headSequence) {
       while (headSequence < endSequence) {
@@ -300,11 +272,10 @@ final class WriteQueue extends BucketQueue {
 
   @Override
   void rewind() {
-    epoch++;
+    super.rewind();
     sendSequence = headSequence;
     inFlightBytes = 0;
     windowBytes = MIN_WINDOW_BYTES;
-    stalledTickCount = 0;
   }
 
   @Override
@@ -319,13 +290,7 @@ final class WriteQueue extends BucketQueue {
     detachedSequence = endSequence;
     failLateWrites(nowNanos);
     lastTickSequence = tailSequence;
-    // A shard that commits other writes is busy, and a second transmission would only add to that.
-    if (link != null
-        && hasInFlightRequests()
-        && ++stalledTickCount >= STALL_TICK_COUNT
-        && link.getTicksWithoutResult() >= STALL_TICK_COUNT) {
-      handleLinkFailure(link, "the writes are not being committed");
-    }
+    tickStallDetection();
   }
 
   @Override
@@ -367,9 +332,8 @@ final class WriteQueue extends BucketQueue {
 
   /** A few results without messages cost the bucket less than another log entry. */
   private boolean needsConfirmation() {
-    return !idempotent
-        && (headSequence - sentConfirmedSequence > Limits.SMALL_WINDOW_WRITE_COUNT
-            || lastRejectedSequence >= sentConfirmedSequence);
+    return headSequence - sentConfirmedSequence > Limits.SMALL_WINDOW_WRITE_COUNT
+        || lastRejectedSequence >= sentConfirmedSequence;
   }
 
   /**
@@ -473,10 +437,6 @@ final class WriteQueue extends BucketQueue {
       dispatcher.release(write);
     }
     unsentSequence = Math.max(unsentSequence, headSequence);
-  }
-
-  private long getTag() {
-    return (id << EPOCH_BITS) | (epoch & ((1 << EPOCH_BITS) - 1));
   }
 
   private WriteRequest getWrite(long sequence) {

@@ -44,6 +44,9 @@ public interface Responder {
     finishBatch(batch);
   }
 
+  /** Returns whether the disk reads of the client's requests yield to those of other clients. */
+  boolean isLowPriority();
+
   /** Returns whether the client has too many unread responses to be sent a row now. */
   boolean isCongested();
 

@@ -2,6 +2,11 @@ package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.core.security.Caller;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.check.Operation.Kind;
@@ -12,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +65,45 @@ class OverloadScenarioTest {
     assertThat(countOutcomes(normal, Outcome.APPLIED)).isEqualTo(normal.size());
     scenario.cluster.getNodes().forEach(node -> node.getHost().setLinkRate(Long.MAX_VALUE));
     scenario.verify();
+  }
+
+  /** The writes for the stalled bucket are twice the client's buffer. */
+  @Test
+  void stalledBucketLeavesTheClientsOtherRequestsAlone() {
+    scenario.stopLoad();
+    int stalledBucket = GroupIds.getBucket(scenario.groupId);
+    ItemKey otherKey =
+        LongStream.iterate(1001, shop -> shop + 1)
+            .mapToObj(shop -> new ItemKey(shop, 0))
+            .filter(
+                key ->
+                    scenario.await(scenario.client.write(Scenario.setStock(key, 1))).bucket()
+                        != stalledBucket)
+            .findFirst()
+            .orElseThrow();
+    scenario.network.setFrameFilter((_, _, frame) -> dropWrites(frame, scenario.groupId));
+    var stalledWrite = new Operation(Kind.UPSERT, Scenario.KEY, 0, "x".repeat(500_000));
+    var stalled = Stream.generate(() -> scenario.client.write(stalledWrite)).limit(260).toList();
+    scenario.runMillis(500);
+    assertThat(countOutcomes(stalled, Outcome.REFUSED)).as("writes without space").isPositive();
+
+    var write = scenario.client.write(new Operation(Kind.UPSERT, otherKey, 2, "x".repeat(500_000)));
+    var lookup = scenario.client.lookup(Scenario.KEY);
+    scenario.runMillis(500);
+    assertThat(countOutcomes(List.of(write), Outcome.APPLIED)).isOne();
+    assertThat(lookup.getNow(Optional.empty())).isPresent();
+    assertThat(countOutcomes(stalled, Outcome.APPLIED)).isZero();
+  }
+
+  /** Empties a write frame that starts with a request batch for {@code groupId}. */
+  private static byte[] dropWrites(byte[] frame, long groupId) {
+    return frame[0] == FrameType.WRITE
+            && WriteRequestBatch.read(
+                        new ByteReader(frame, 1, frame.length - 1), Caller.UNRESTRICTED, 0)
+                    .groupId()
+                == groupId
+        ? new byte[] {FrameType.WRITE}
+        : frame;
   }
 
   private List<CompletableFuture<WriteRecord>> submitWrites(
