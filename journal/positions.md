@@ -36,7 +36,8 @@ Holes in the first design, and what closes them:
 - A replica that is behind the reader would report its own last term for the reader's offset. It sends terms only once it has reached that offset.
 - A stream must not learn a term from an epoch that it has not verified, so the terms follow the event that names the epoch.
 
-Equal terms would also prove a position beyond an epoch's start valid. It is still refused, because a Flink sink's position has no term and must learn of a possible loss.
+At first a position beyond an epoch's start was refused even with the right term. In a run of the promise check, that failed a follower and the named reader after a declared loss that had lost nothing:
+the survivors had rebooted, and could not prove their logs complete. Equal terms prove the position by themselves, so such readers now continue.
 
 ## Bare offsets
 

@@ -2,6 +2,7 @@ package io.lodestar.client.stream;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -10,13 +11,13 @@ import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.TableInfo;
 import java.io.Serializable;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,34 +32,42 @@ public final class TablePosition implements Serializable {
   private static final long serialVersionUID = 2L;
 
   private final @Nullable UUID tableUuid;
-  private final TreeMap<Integer, Long> offsets = new TreeMap<>();
-  private final TreeMap<Integer, Integer> epochs = new TreeMap<>();
-  private final TreeMap<Integer, Integer> terms = new TreeMap<>();
+  private final ImmutableSortedMap<Integer, Long> offsets;
+
+  /** Like {@link #terms}, it has only buckets of {@link #offsets}. */
+  private final ImmutableSortedMap<Integer, Integer> epochs;
+
+  private final ImmutableSortedMap<Integer, Integer> terms;
   private final long generation;
 
   private TablePosition(
+      @Nullable UUID tableUuid,
+      ImmutableSortedMap<Integer, Long> offsets,
+      ImmutableSortedMap<Integer, Integer> epochs,
+      ImmutableSortedMap<Integer, Integer> terms,
+      long generation) {
+    checkArgument(generation >= 0, "generation=%s is negative", generation);
+    this.tableUuid = tableUuid;
+    this.offsets = offsets;
+    this.epochs = epochs;
+    this.terms = terms;
+    this.generation = generation;
+  }
+
+  private static TablePosition create(
       @Nullable UUID tableUuid,
       Map<Integer, Long> offsets,
       Map<Integer, Integer> epochs,
       Map<Integer, Integer> terms,
       long generation) {
-    checkArgument(generation >= 0, "generation=%s is negative", generation);
-    this.tableUuid = tableUuid;
-    this.generation = generation;
-    this.offsets.putAll(offsets);
-    offsets.forEach(
-        (bucket, offset) -> {
-          Integer epoch = epochs.get(bucket);
-          if (epoch != null) {
-            checkArgument(epoch >= 0, "epoch %s of bucket %s is negative", epoch, bucket);
-            this.epochs.put(bucket, epoch);
-          }
-          int term = terms.getOrDefault(bucket, TermLog.UNKNOWN);
-          checkArgument(term >= 0, "term %s of bucket %s is negative", term, bucket);
-          if (term != TermLog.UNKNOWN && offset > 0) {
-            this.terms.put(bucket, term);
-          }
-        });
+    return new TablePosition(
+            tableUuid,
+            ImmutableSortedMap.copyOf(offsets),
+            ImmutableSortedMap.of(),
+            ImmutableSortedMap.of(),
+            generation)
+        .withEpochs(epochs)
+        .withTerms(terms);
   }
 
   /**
@@ -67,7 +76,7 @@ public final class TablePosition implements Serializable {
    */
   public static TablePosition of(
       @Nullable UUID tableUuid, Map<Integer, Long> offsets, Map<Integer, Integer> epochs) {
-    return new TablePosition(tableUuid, offsets, epochs, Map.of(), 0);
+    return create(tableUuid, offsets, epochs, Map.of(), 0);
   }
 
   /**
@@ -93,7 +102,7 @@ public final class TablePosition implements Serializable {
 
   /** Returns the next offset of each bucket. Alone, these cannot resume a stream safely. */
   public NavigableMap<Integer, Long> getOffsets() {
-    return Collections.unmodifiableNavigableMap(offsets);
+    return offsets;
   }
 
   /** Returns the next offset of {@code bucket}, which this position must have. */
@@ -105,7 +114,7 @@ public final class TablePosition implements Serializable {
 
   /** Returns the buckets, in ascending order. */
   public List<Integer> getBuckets() {
-    return List.copyOf(offsets.keySet());
+    return offsets.keySet().asList();
   }
 
   public boolean isEmpty() {
@@ -114,12 +123,12 @@ public final class TablePosition implements Serializable {
 
   /** Returns the epoch in which each bucket's offset was observed, where that is known. */
   public Map<Integer, Integer> getEpochs() {
-    return Collections.unmodifiableMap(epochs);
+    return epochs;
   }
 
   /** Returns the id of the term that wrote each bucket's last change, where that is known. */
   public Map<Integer, Integer> getTerms() {
-    return Collections.unmodifiableMap(terms);
+    return terms;
   }
 
   /** Returns the generation of the named reader that this position continues, or 0. */
@@ -134,12 +143,40 @@ public final class TablePosition implements Serializable {
 
   /** Replaces all epochs. */
   public TablePosition withEpochs(Map<Integer, Integer> newEpochs) {
-    return new TablePosition(tableUuid, offsets, newEpochs, terms, generation);
+    return new TablePosition(
+        tableUuid,
+        offsets,
+        selectValues("epoch", newEpochs, (offset, epoch) -> true),
+        terms,
+        generation);
   }
 
   /** Replaces all terms, with ids from {@link #getTerms} or {@link ChangeStream#getTerm}. */
   public TablePosition withTerms(Map<Integer, Integer> newTerms) {
-    return new TablePosition(tableUuid, offsets, epochs, newTerms, generation);
+    return new TablePosition(
+        tableUuid,
+        offsets,
+        epochs,
+        selectValues("term", newTerms, (offset, term) -> offset > 0 && term != TermLog.UNKNOWN),
+        generation);
+  }
+
+  /**
+   * Returns the {@code values} of this position's buckets that pass {@code filter} with their
+   * offset.
+   */
+  private ImmutableSortedMap<Integer, Integer> selectValues(
+      String kind, Map<Integer, Integer> values, BiPredicate<Long, Integer> filter) {
+    ImmutableSortedMap.Builder<Integer, Integer> selected = ImmutableSortedMap.naturalOrder();
+    offsets.forEach(
+        (bucket, offset) -> {
+          Integer value = values.get(bucket);
+          if (value != null && filter.test(offset, value)) {
+            checkArgument(value >= 0, "%s %s of bucket %s is negative", kind, value, bucket);
+            selected.put(bucket, value);
+          }
+        });
+    return selected.buildOrThrow();
   }
 
   /** Like {@link #withOffsets}, for one bucket. */
@@ -153,14 +190,14 @@ public final class TablePosition implements Serializable {
     merged.putAll(newOffsets);
     Map<Integer, Integer> keptTerms =
         Maps.filterKeys(terms, bucket -> Objects.equals(merged.get(bucket), offsets.get(bucket)));
-    return new TablePosition(tableUuid, merged, epochs, keptTerms, generation);
+    return create(tableUuid, merged, epochs, keptTerms, generation);
   }
 
   /** Returns the part of this position that is in {@code buckets}. */
   public TablePosition selectBuckets(Collection<Integer> buckets) {
     Map<Integer, Long> selected = new TreeMap<>();
     buckets.forEach(bucket -> selected.computeIfAbsent(bucket, offsets::get));
-    return new TablePosition(tableUuid, selected, epochs, terms, generation);
+    return create(tableUuid, selected, epochs, terms, generation);
   }
 
   /**
@@ -173,7 +210,7 @@ public final class TablePosition implements Serializable {
         "the positions belong to different tables, %s and %s",
         tableUuid,
         other.tableUuid);
-    return new TablePosition(
+    return create(
         tableUuid != null ? tableUuid : other.tableUuid,
         mergeValues(offsets, other, other.offsets),
         mergeValues(epochs, other, other.epochs),
@@ -205,7 +242,7 @@ public final class TablePosition implements Serializable {
     }
     // Epoch 0 of a position that release 0.2.0 stored stands for the table's first epoch.
     int firstEpoch = EpochHistory.getFirstEpoch(table);
-    return new TablePosition(
+    return create(
         table.uuid(),
         offsets,
         Maps.transformValues(epochs, epoch -> Math.max(epoch, firstEpoch)),

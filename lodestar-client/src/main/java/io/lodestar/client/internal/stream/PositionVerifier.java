@@ -20,9 +20,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries positions into newer epochs. An offset stays valid unless a later epoch starts below it,
- * or another term wrote the change before it. An offset without an epoch belongs to the current
- * one. For the client library's own use.
+ * Carries positions into newer epochs. An offset is valid if its bucket has the same term before
+ * it. Without a term to compare, it is valid unless a later epoch starts below it or has replaced
+ * the log. An offset without an epoch belongs to the current one. For the client library's own use.
  */
 public final class PositionVerifier {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
@@ -87,7 +87,6 @@ public final class PositionVerifier {
    */
   public static TablePosition verifyScanEnd(
       TableContext table, TablePosition position, EpochHistory history) {
-    TablePosition result = verifyInHistory(table.getInfo(), position, history);
     List<Integer> outdatedBuckets = new ArrayList<>();
     position
         .getEpochs()
@@ -97,16 +96,19 @@ public final class PositionVerifier {
                 outdatedBuckets.add(bucket);
               }
             });
+    TablePosition verified = position;
     if (!outdatedBuckets.isEmpty()) {
       TablePosition outdated = position.selectBuckets(outdatedBuckets);
-      table
-          .getClient()
-          .await(
-              () ->
-                  queryLeaders(table, outdated, outdatedBuckets)
-                      .thenCompose(answers -> verifyAnswers(table, outdated, answers.values())));
+      verified =
+          table
+              .getClient()
+              .await(
+                  () ->
+                      queryLeaders(table, outdated, outdatedBuckets)
+                          .thenCompose(
+                              answers -> verifyAnswers(table, position, answers.values())));
     }
-    return result;
+    return verifyInHistory(table.getInfo(), verified, history);
   }
 
   /**
@@ -234,7 +236,7 @@ public final class PositionVerifier {
       int epoch = epochs.getOrDefault(bucket, answer.epoch());
       checkAnswer(position, epoch, answer);
       // A leader knows the start of only its current epoch.
-      if (epoch + 1 < answer.epoch()) {
+      if (epoch + 1 < answer.epoch() && !hasSameTerm(position, answer)) {
         undecidedBuckets.add(bucket);
       } else {
         epochs.put(bucket, answer.epoch());
@@ -262,14 +264,15 @@ public final class PositionVerifier {
               "the position is from epoch %d of bucket %d, which is only in epoch %d",
               epoch, bucket, answer.epoch()));
     }
+    if (hasSameTerm(position, answer)) {
+      return;
+    }
     if (epoch < answer.epoch()) {
       checkOffset(bucket, offset, answer.epochStartOffset());
     }
     int term = position.getTerms().getOrDefault(bucket, TermLog.UNKNOWN);
     checkTerm(bucket, offset, term, answer.term());
-    if (epoch < answer.lastReplacingEpoch()
-        && needsTerm(position, bucket)
-        && !(TermLog.isKnown(term) && term == answer.term())) {
+    if (epoch < answer.lastReplacingEpoch() && needsTerm(position, bucket)) {
       throw new LodestarException(
           ErrorCode.FAILED_PRECONDITION,
           String.format(
@@ -281,6 +284,12 @@ public final class PositionVerifier {
                   ? "it no longer knows the term of the position's last change"
                   : "the position is bare, edited or from an earlier release, so it names no term"));
     }
+  }
+
+  /** If so, the leader's log has every change below the position, whatever its epochs have lost. */
+  private static boolean hasSameTerm(TablePosition position, BucketOffsets answer) {
+    return TermLog.isKnown(answer.term())
+        && position.getTerms().getOrDefault(answer.bucket(), TermLog.UNKNOWN) == answer.term();
   }
 
   private static boolean needsTerm(TablePosition position, int bucket) {

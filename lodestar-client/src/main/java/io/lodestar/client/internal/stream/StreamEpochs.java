@@ -1,5 +1,6 @@
 package io.lodestar.client.internal.stream;
 
+import com.google.common.collect.Maps;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.EpochHistory;
@@ -32,7 +33,7 @@ final class StreamEpochs {
 
   /** {@code offsets} must not exceed the stream's next offsets. Thread-safe. */
   TablePosition toPosition(Map<Integer, Long> offsets) {
-    Map<Integer, Integer> termIds = new TreeMap<>();
+    Map<Integer, Integer> termIds = Maps.newHashMapWithExpectedSize(offsets.size());
     offsets.forEach((bucket, offset) -> termIds.put(bucket, terms.findTerm(bucket, offset)));
     return TablePosition.of(table.getInfo().uuid(), offsets, epochs).withTerms(termIds);
   }

@@ -5,6 +5,7 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.ChangeStream;
@@ -33,21 +34,27 @@ class SavedPositionScenarioTest {
   private Table table;
 
   @Test
-  void positionIsValidUnlessALaterEpochStartsBelowIt() {
+  void positionBeyondTheStartOfALaterEpochNeedsItsTerm() {
     startCluster();
 
     TablePosition tiered = writeChanges(3);
-    TablePosition lost = writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ true);
+    TablePosition survived = writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ true);
+    // Only its term shows that the survivors have its changes.
+    TablePosition lost = survived.withTerms(Map.of());
     assertInvalid(lost);
     TablePosition laterTiered = writeChanges(10);
     assertInvalid(lost);
     assertReaches(tiered, laterTiered);
-    TablePosition laterLost = writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ true);
+    assertReaches(survived, laterTiered);
+    TablePosition laterLost =
+        writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ true).withTerms(Map.of());
     TablePosition end = writeChanges(10);
 
     assertThat(end.getEpochs().get(bucket)).isGreaterThan(laterTiered.getEpochs().get(bucket));
     assertReaches(tiered, end);
     assertReaches(laterTiered, end);
+    assertReaches(survived, end);
+    assertInvalid(survived.withTerms(laterTiered.getTerms()));
     assertInvalid(lost);
     assertInvalid(laterLost);
     assertReaches(TablePosition.ofBareOffsets(tiered.getOffsets()), end);
@@ -107,6 +114,20 @@ class SavedPositionScenarioTest {
   }
 
   @Test
+  void openStreamOutlivesAnEpochThatKeepsItsChanges() {
+    startCluster();
+    TablePosition start = writeChanges(3);
+    try (ChangeStream stream = scenario.await(table.openStreamAsync(startAt(start)))) {
+      writeUntieredChangesAndStartEpoch(/* rebootsFollowers= */ true);
+      TablePosition end = writeChanges(2);
+
+      scenario.cluster.pollUntil(
+          "the stream reaches the end",
+          () -> !stream.poll(Duration.ZERO).next() && stream.getPositions().equals(end));
+    }
+  }
+
+  @Test
   void positionNamesTheTermOfItsLastChangeAcrossElections() {
     startCluster();
     List<TablePosition> ends = new ArrayList<>(List.of(writeChanges(3)));
@@ -152,6 +173,7 @@ class SavedPositionScenarioTest {
   }
 
   /** Returns the end position of the old epoch. */
+  @CanIgnoreReturnValue
   private TablePosition writeUntieredChangesAndStartEpoch(boolean rebootsFollowers) {
     scenario.runMillis(8000);
     scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
