@@ -6,6 +6,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.core.net.TlsContexts;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Credentials;
+import io.lodestar.kafka.cluster.ClusterProbe;
 import io.lodestar.kafka.cluster.GatewayMembership;
 import io.lodestar.kafka.cluster.PeerProbe;
 import io.lodestar.kafka.group.GroupDirectory;
@@ -53,6 +54,9 @@ public final class KafkaGateway {
       var router =
           new RequestRouter(
               topics, groups, membership, tls == null ? null : tls.authenticator(), heapBytes / 32);
+      if (config.peers().size() > 1) {
+        ClusterProbe.startProbing(client, membership);
+      }
       probePeers(config, credentials, membership);
       bindSocket(serverSocket, config.listenAddress());
       LOG.info(

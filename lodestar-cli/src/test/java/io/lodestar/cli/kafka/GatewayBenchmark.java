@@ -12,7 +12,9 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.LocalGateway;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +59,12 @@ class GatewayBenchmark {
           "store",
           "sku");
 
+  private static final ClusterSpec SPEC =
+      ClusterSpec.ofNodes(1)
+          .withSettings(
+              Map.of("shards", "2", "tiering.interval", "5s", "wal.retained-size", "128MiB"))
+          .withJvmOptions(List.of("-Xmx1500m", "-XX:ActiveProcessorCount=4"));
+
   private final SplittableRandom random = new SplittableRandom();
   private GatewayFixture fixture;
   private Table table;
@@ -64,16 +72,11 @@ class GatewayBenchmark {
 
   @Test
   void measureChangesPerCpuSecond(@TempDir Path directory) {
-    ClusterSpec spec =
-        ClusterSpec.ofNodes(1)
-            .withSettings(
-                Map.of("shards", "2", "tiering.interval", "5s", "wal.retained-size", "128MiB"))
-            .withJvmOptions(List.of("-Xmx1500m", "-XX:ActiveProcessorCount=4"));
     List<String> jvmOptions = List.of("-XX:ActiveProcessorCount=4");
     for (String codec : CODECS.split(",", -1)) {
       List<String> arguments = List.of("--compression", codec);
       try (var opened =
-          new GatewayFixture(directory.resolve(codec), spec, 1, arguments, jvmOptions)) {
+          new GatewayFixture(directory.resolve(codec), SPEC, 1, arguments, jvmOptions)) {
         fixture = opened;
         table = fixture.createTable("inventory", SCHEMA, BUCKET_COUNT);
         changeCount = 0;
@@ -87,6 +90,38 @@ class GatewayBenchmark {
         fixture.gateways.forEach(fixture::startGateway);
         measureBackfill(codec);
       }
+    }
+  }
+
+  /**
+   * Ten groups of 50 members read 4,000 partitions through a gateway with a quarter of its heap.
+   */
+  @Test
+  void measureManyConsumers(@TempDir Path directory) throws IOException {
+    int groupCount = 10;
+    int writeCount = 1_000_000;
+    List<String> jvmOptions = List.of("-Xmx512m", "-XX:ActiveProcessorCount=4", "-Xlog:gc");
+    try (var opened = new GatewayFixture(directory, SPEC, 1, List.of(), jvmOptions)) {
+      fixture = opened;
+      table = fixture.createTable("inventory", SCHEMA, 4000);
+      runWrites(writeCount / 2);
+      long startNanos = System.nanoTime();
+      var groups = new ArrayList<GroupCounter>();
+      for (int group = 0; group < groupCount; group++) {
+        groups.add(new GroupCounter(fixture, "group-" + group, TOPIC, 50, 4000));
+      }
+      for (int round = 1; round <= 2; round++) {
+        if (round == 2) {
+          runWrites(writeCount / 2);
+        }
+        long expectedCount = (long) round * writeCount / 2;
+        groups.forEach(group -> group.waitForChanges(expectedCount));
+        System.out.printf(
+            "500 consumers have %d changes per group after %.1f s and %.1f CPU seconds%n",
+            expectedCount, (System.nanoTime() - startNanos) / 1e9, getCpuSeconds());
+      }
+      groups.forEach(GroupCounter::close);
+      System.out.println(Files.readString(fixture.gateways.getFirst().getLogFile()));
     }
   }
 
@@ -105,6 +140,7 @@ class GatewayBenchmark {
     double startCpuSeconds = getCpuSeconds();
     long startNanos = System.nanoTime();
     runWrites(writeCount);
+    double rate = writeCount * 1e9 / (System.nanoTime() - startNanos);
     readers.forEach(CompletableFuture::join);
     changeCount += writeCount;
     System.out.printf(
@@ -113,7 +149,7 @@ class GatewayBenchmark {
         label,
         consumerCount,
         writeCount / (getCpuSeconds() - startCpuSeconds),
-        writeCount * 1e9 / (System.nanoTime() - startNanos),
+        rate,
         byteCount.sum() / consumerCount / writeCount,
         kafkaMillis.getValueAtPercentile(50),
         kafkaMillis.getValueAtPercentile(99),

@@ -19,6 +19,7 @@ import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.LocalGateway;
 import io.lodestar.launcher.Polling;
+import io.lodestar.launcher.Ports;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +86,25 @@ class KafkaFaultIT {
       records.addAll(pollRecords(consumer, changes.size() - records.size()));
 
       assertChanges("items.changes", records, changes);
+    }
+  }
+
+  @Test
+  void gatewayThatReachesNoNodeLosesItsPartitions() {
+    LocalGateway isolated = fixture.gateways.getFirst();
+    isolated.kill();
+    String unusedAddress = "127.0.0.1:" + Ports.allocatePort();
+    isolated.start(
+        List.of("--server", unusedAddress, "--peers", fixture.getBootstrapServers()),
+        GatewayFixture.JVM_OPTIONS);
+    fixture.findCoordinator("any");
+    Table table = fixture.createTable("wide", Schema.parse("id INT", "id"), 24);
+    IntStream.range(0, 200).forEach(id -> table.upsertRow(Row.of("id", id)));
+
+    try (var consumer = fixture.newConsumer(Map.of())) {
+      consumer.assign(listPartitions("wide", 24));
+
+      assertThat(pollRecords(consumer, 200)).hasSize(200);
     }
   }
 

@@ -172,11 +172,16 @@ class KafkaGatewayIT {
     var partition = new TopicPartition("items", 0);
     try (var consumer = fixture.newConsumer(Map.of())) {
       consumer.assign(List.of(partition));
-      consumer.seek(partition, 1L << 40);
+      long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+      consumer.seek(partition, endOffset + 1);
       assertThatThrownBy(() -> consumer.poll(TIMEOUT)).hasMessageContaining(INVALID_POSITION);
 
-      consumer.seek(partition, 0);
-      assertThat(pollRecords(consumer, 1).getFirst().offset()).isZero();
+      // The refused offset is valid once the consumer has read up to it.
+      consumer.seek(partition, endOffset);
+      for (long offset = endOffset; offset < endOffset + 2; offset++) {
+        items.table.upsertRow(findKeyInPartition(0));
+        assertThat(pollRecords(consumer, 1)).map(ReceivedRecord::offset).containsExactly(offset);
+      }
     }
   }
 
@@ -301,6 +306,16 @@ class KafkaGatewayIT {
             (option, message) ->
                 assertThat(CliRun.run("", "kafka-gateway", option).expectExitCode(2).err())
                     .contains(message));
+  }
+
+  private static Row findKeyInPartition(int partition) {
+    JsonNode row =
+        fixture.listChanges("items").stream()
+            .filter(change -> change.get("bucket").asInt() == partition)
+            .findFirst()
+            .orElseThrow()
+            .get("after");
+    return Row.of("id", row.get("id").asInt()).withValue("region", row.get("region").asText());
   }
 
   private static Table createTable(String name, int bucketCount) {

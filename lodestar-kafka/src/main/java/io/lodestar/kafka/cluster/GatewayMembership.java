@@ -9,8 +9,10 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,8 @@ public final class GatewayMembership {
   }
 
   private final Broker self;
+  private final Set<Broker> livePeers = new HashSet<>();
+  private volatile boolean isConnected = true;
   private volatile List<Broker> liveBrokers;
 
   public GatewayMembership(Address ownAddress, Collection<Address> peers) {
@@ -61,7 +65,7 @@ public final class GatewayMembership {
     return self;
   }
 
-  /** Returns them by id, this gateway included. */
+  /** Returns them by id. This gateway is missing only if it is cut off and another is not. */
   public List<Broker> getLiveBrokers() {
     return liveBrokers;
   }
@@ -70,15 +74,31 @@ public final class GatewayMembership {
     return chooseBroker(liveBrokers, hashName(groupId));
   }
 
-  synchronized void setLiveness(Address peer, boolean isLive) {
-    Broker broker = Broker.of(peer);
-    if (liveBrokers.contains(broker) != isLive) {
-      LOG.info("Gateway {} is {}", peer, isLive ? "up" : "down");
-      liveBrokers =
-          Stream.concat(liveBrokers.stream(), Stream.of(broker))
-              .filter(other -> isLive || !other.equals(broker))
-              .sorted(Comparator.comparingInt(Broker::id))
-              .toList();
+  /** Returns whether this gateway can reach the cluster. */
+  public boolean isConnected() {
+    return isConnected;
+  }
+
+  synchronized void setConnected(boolean isNowConnected) {
+    if (isConnected != isNowConnected) {
+      LOG.info("The cluster is {}", isNowConnected ? "reachable" : "unreachable");
+      isConnected = isNowConnected;
+      updateLiveBrokers();
     }
+  }
+
+  synchronized void setLiveness(Address peer, boolean isLive) {
+    if (isLive ? livePeers.add(Broker.of(peer)) : livePeers.remove(Broker.of(peer))) {
+      LOG.info("Gateway {} is {}", peer, isLive ? "up" : "down");
+      updateLiveBrokers();
+    }
+  }
+
+  private void updateLiveBrokers() {
+    liveBrokers =
+        Stream.concat(livePeers.stream(), Stream.of(self))
+            .filter(broker -> isConnected || livePeers.isEmpty() || !broker.equals(self))
+            .sorted(Comparator.comparingInt(Broker::id))
+            .toList();
   }
 }

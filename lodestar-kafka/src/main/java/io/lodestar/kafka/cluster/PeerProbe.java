@@ -10,17 +10,25 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import javax.net.SocketFactory;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds out whether another gateway is live, by asking for its API versions again and again. */
+/**
+ * Finds out whether another gateway is live, by asking for its metadata again and again. One that
+ * cannot reach the cluster names no controller.
+ */
 public final class PeerProbe {
   private static final Logger LOG = LoggerFactory.getLogger(PeerProbe.class);
   private static final Duration INTERVAL = Duration.ofMillis(250);
   private static final int TIMEOUT_MILLIS = 2000;
+  private static final RequestHeader HEADER =
+      new RequestHeader(ApiKeys.METADATA, (short) 1, "gateway", 0);
   private static final byte[] REQUEST = encodeRequest();
 
   private final Address peer;
@@ -50,10 +58,11 @@ public final class PeerProbe {
         var input = new DataInputStream(socket.getInputStream());
         while (true) {
           socket.getOutputStream().write(REQUEST);
-          input.skipNBytes(input.readInt());
-          reportAndPause(/* isLive= */ true);
+          ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+          var response = (MetadataResponse) AbstractResponse.parseResponse(frame, HEADER);
+          reportAndPause(response.data().controllerId() != MetadataResponse.NO_CONTROLLER_ID);
         }
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         LOG.debug("Cannot reach gateway {}", peer, e);
       }
       reportAndPause(/* isLive= */ false);
@@ -67,11 +76,9 @@ public final class PeerProbe {
   }
 
   private static byte[] encodeRequest() {
-    short version = 0;
     ByteBuffer request =
-        new ApiVersionsRequest.Builder()
-            .build(version)
-            .serializeWithHeader(new RequestHeader(ApiKeys.API_VERSIONS, version, "gateway", 0));
+        new MetadataRequest(new MetadataRequestData(), HEADER.apiVersion())
+            .serializeWithHeader(HEADER);
     return ByteBuffer.allocate(Integer.BYTES + request.remaining())
         .putInt(request.remaining())
         .put(request)

@@ -134,6 +134,7 @@ public final class TopicReader {
       fetch.error = INVALID_POSITION;
       return true;
     }
+    progress.refusedOffset = NO_OFFSET;
     PartitionLog partition = progress.partition;
     if (partition == null
         || partition.isClosed

@@ -145,6 +145,7 @@ final class FetchHandler {
                             .setErrorCode(partition.getError().code())
                             .setHighWatermark(partition.getEndOffset())
                             .setLastStableOffset(partition.getEndOffset())
+                            .setAbortedTransactions(null)
                             .setRecords(partition.getRecords()))
                 .toList());
   }

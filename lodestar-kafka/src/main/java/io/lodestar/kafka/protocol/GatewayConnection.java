@@ -5,6 +5,7 @@ import io.lodestar.core.security.Caller;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -53,7 +54,7 @@ final class GatewayConnection {
       socket.setTcpNoDelay(true);
       Socket transport = openTransport();
       var input = new DataInputStream(new BufferedInputStream(transport.getInputStream()));
-      var output = new ResponseChannel(transport.getOutputStream());
+      OutputStream output = transport.getOutputStream();
       while (!session.closesAfterResponse) {
         setTimeout(IDLE_TIMEOUT);
         serveRequest(input.readInt(), input, output);
@@ -103,7 +104,7 @@ final class GatewayConnection {
     return tlsSocket;
   }
 
-  private void serveRequest(int length, DataInputStream input, ResponseChannel output)
+  private void serveRequest(int length, DataInputStream input, OutputStream output)
       throws IOException, InterruptedException {
     int maxLength = session.caller == null ? SMALL_REQUEST_BYTES : MAX_REQUEST_BYTES;
     if (length < 0 || length > maxLength) {
@@ -121,7 +122,7 @@ final class GatewayConnection {
       setTimeout(IDLE_TIMEOUT);
       Send response = router.handleFrame(ByteBuffer.wrap(frame), session);
       setTimeout(TRANSFER_TIMEOUT);
-      output.sendResponse(response);
+      ResponseChannel.sendResponse(response, output);
     } finally {
       largeRequestBytes.release(reservedBytes);
       router.releaseResponse(session);

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 public final class GatewayListener {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayListener.class);
 
-  /** The buffers of one connection, with TLS, and its smallest response. */
-  private static final long CONNECTION_BYTES = 256 << 10;
+  /** The buffers of one connection, with TLS, and its state. */
+  private static final long CONNECTION_BYTES = 64 << 10;
 
   private static final int LARGE_REQUEST_BYTES = 16 << 20;
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);

@@ -29,6 +29,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Answers Metadata and DescribeConfigs. */
 final class MetadataHandler {
@@ -47,7 +48,10 @@ final class MetadataHandler {
     var response =
         new MetadataResponseData()
             .setClusterId(CLUSTER_ID)
-            .setControllerId(membership.getSelf().id());
+            .setControllerId(
+                membership.isConnected()
+                    ? membership.getSelf().id()
+                    : MetadataResponse.NO_CONTROLLER_ID);
     for (Broker broker : brokers) {
       response
           .brokers()

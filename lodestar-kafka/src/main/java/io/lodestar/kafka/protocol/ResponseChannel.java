@@ -10,17 +10,23 @@ import org.apache.kafka.common.network.TransferableChannel;
 
 /** Writes Kafka's responses, which refer to their record batches, to a blocking stream. */
 final class ResponseChannel implements TransferableChannel {
+  private static final int MAX_BUFFER_BYTES = 64 << 10;
+
   private final OutputStream output;
 
-  ResponseChannel(OutputStream output) {
-    this.output = new BufferedOutputStream(output, 64 << 10);
+  private ResponseChannel(OutputStream output) {
+    this.output = output;
   }
 
-  void sendResponse(Send response) throws IOException {
+  /** Each response has its own buffer, so that the many waiting connections hold none. */
+  static void sendResponse(Send response, OutputStream socketOutput) throws IOException {
+    var buffered =
+        new BufferedOutputStream(socketOutput, (int) Math.min(response.size(), MAX_BUFFER_BYTES));
+    var channel = new ResponseChannel(buffered);
     while (!response.completed()) {
-      response.writeTo(this);
+      response.writeTo(channel);
     }
-    output.flush();
+    buffered.flush();
   }
 
   @Override
