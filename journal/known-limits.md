@@ -20,7 +20,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | A repetition's result after a lost majority | [Open](bug-repetition-gets-other-result-after-loss.md) |
 | A majority of wrong clocks | [Open](bug-wrong-clocks-shift-reads-by-time.md) |
 | Leases with a stopped clock | [Fixed](bug-lease-with-stopped-clock.md) |
-| Bare offsets and copied positions | [Open](bug-bare-offsets-are-not-checked.md) |
+| Bare offsets and copied positions | [Refused](bug-bare-offsets-are-not-checked.md) |
 | Nanoseconds outside the key | [Open](bug-nanoseconds-are-truncated.md) |
 | Spark's cache keeps an old changelog | Breaks no promise: Spark does not load the table again. The documented settings disable that cache. |
 | A refused repetition does not renew its key | [Fixed](bug-refused-repetition-applies-twice.md); [open](bug-unreached-repetition-applies-twice.md) if it reaches no leader |

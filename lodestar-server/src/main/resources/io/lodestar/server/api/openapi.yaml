@@ -238,7 +238,8 @@ paths:
         "200":
           description: >
             One change or position per line. A position precedes the first change, follows the last,
-            and recurs every few seconds. A failure cuts the connection before the final chunk.
+            and recurs every few seconds. A failure cuts the connection before the final chunk, and so
+            does the setting http.stream-duration for a stream that follows.
           content:
             application/x-ndjson:
               schema:
