@@ -30,9 +30,17 @@ public final class ClientOptions {
       description = "How long a request is retried. Default: 30s.")
   private String timeout = "30s";
 
+  @Option(
+      names = "--rack",
+      paramLabel = "NAME",
+      defaultValue = "${env:LODESTAR_RACK:-}",
+      description = "Streams come from the replicas in this rack. Default: LODESTAR_RACK.")
+  private String rack = "";
+
   public ClientConfig getConfig() {
     return ClientConfig.of(servers)
         .withCredentialsDirectory(credentialsDirectory)
+        .withRack(rack)
         .withRequestTimeout(Units.parseDuration(timeout));
   }
 

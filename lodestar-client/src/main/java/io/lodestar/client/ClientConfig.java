@@ -8,6 +8,7 @@ import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.security.Credentials;
+import io.lodestar.core.stream.StreamFrames;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitsForBuffer whether a thread waits when its request has no space in the buffer; if not,
  *     the request fails at once
  * @param priority the priority of all writes and lookups of the client
+ * @param rack the {@code rack} setting of the nodes nearest to this client, whose replicas then
+ *     serve its streams; empty to read from the leaders
  */
 public record ClientConfig(
     List<Address> servers,
@@ -35,7 +38,8 @@ public record ClientConfig(
     int maxRowsPerRequest,
     Duration writeCoalescingInterval,
     boolean waitsForBuffer,
-    Priority priority) {
+    Priority priority,
+    String rack) {
   private static final int MIN_BUFFER_BYTES = 2 * Limits.MAX_OPERATION_BYTES;
 
   public ClientConfig {
@@ -50,6 +54,11 @@ public record ClientConfig(
         "bufferBytes=%s is below %s",
         bufferBytes,
         MIN_BUFFER_BYTES);
+    checkArgument(
+        rack.length() <= StreamFrames.MAX_RACK_LENGTH,
+        "rack has %s characters; the limit is %s",
+        rack.length(),
+        StreamFrames.MAX_RACK_LENGTH);
     checkArgument(maxRowsPerRequest >= 1, "maxRowsPerRequest=%s is below 1", maxRowsPerRequest);
     checkArgument(
         !writeCoalescingInterval.isNegative(),
@@ -77,7 +86,8 @@ public record ClientConfig(
         4096,
         Duration.ofNanos(250_000),
         true,
-        Priority.NORMAL);
+        Priority.NORMAL,
+        "");
   }
 
   public ClientConfig withCredentialsDirectory(@Nullable Path directory) {
@@ -89,7 +99,8 @@ public record ClientConfig(
         maxRowsPerRequest,
         writeCoalescingInterval,
         waitsForBuffer,
-        priority);
+        priority,
+        rack);
   }
 
   public ClientConfig withRequestTimeout(Duration timeout) {
@@ -101,7 +112,8 @@ public record ClientConfig(
         maxRowsPerRequest,
         writeCoalescingInterval,
         waitsForBuffer,
-        priority);
+        priority,
+        rack);
   }
 
   public ClientConfig withBufferBytes(int byteCount) {
@@ -113,7 +125,8 @@ public record ClientConfig(
         maxRowsPerRequest,
         writeCoalescingInterval,
         waitsForBuffer,
-        priority);
+        priority,
+        rack);
   }
 
   public ClientConfig withMaxRowsPerRequest(int rowCount) {
@@ -125,7 +138,8 @@ public record ClientConfig(
         rowCount,
         writeCoalescingInterval,
         waitsForBuffer,
-        priority);
+        priority,
+        rack);
   }
 
   public ClientConfig withWriteCoalescingInterval(Duration interval) {
@@ -137,7 +151,8 @@ public record ClientConfig(
         maxRowsPerRequest,
         interval,
         waitsForBuffer,
-        priority);
+        priority,
+        rack);
   }
 
   public ClientConfig withWaitsForBuffer(boolean waits) {
@@ -149,7 +164,8 @@ public record ClientConfig(
         maxRowsPerRequest,
         writeCoalescingInterval,
         waits,
-        priority);
+        priority,
+        rack);
   }
 
   public ClientConfig withPriority(Priority newPriority) {
@@ -161,7 +177,21 @@ public record ClientConfig(
         maxRowsPerRequest,
         writeCoalescingInterval,
         waitsForBuffer,
-        newPriority);
+        newPriority,
+        rack);
+  }
+
+  public ClientConfig withRack(String name) {
+    return new ClientConfig(
+        servers,
+        credentialsDirectory,
+        requestTimeout,
+        bufferBytes,
+        maxRowsPerRequest,
+        writeCoalescingInterval,
+        waitsForBuffer,
+        priority,
+        name);
   }
 
   /** Loads the credentials, for an environment that several clients share. */

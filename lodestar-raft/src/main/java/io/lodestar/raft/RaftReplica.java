@@ -466,6 +466,11 @@ public final class RaftReplica {
     return isRecovering() || state.lacksCommittedEntries;
   }
 
+  /** Returns the commit index that a leader last sent, which may be beyond this log's end. */
+  public long getLeaderCommitIndex() {
+    return state.leaderCommitIndex;
+  }
+
   public boolean hasLostOnlyCopy() {
     return state.dataLost
         && state.placement.voters().size() + state.placement.leaving().size() == 1;

@@ -57,6 +57,9 @@ final class ReplicaState {
   /** True until the log has reached a leader's commit index, and again once it is far behind. */
   boolean lacksCommittedEntries = true;
 
+  /** The commit index in the last append from a leader. */
+  long leaderCommitIndex;
+
   /** True if this recovering replica has forgotten nothing, so that its mark is not stored. */
   boolean hasVolatileMark;
 
@@ -127,6 +130,7 @@ final class ReplicaState {
 
   /** Records that the log equals the leader's up to at most {@code matchIndex}. */
   void recordLeaderCommit(long leaderCommitIndex, long matchIndex) {
+    this.leaderCommitIndex = leaderCommitIndex;
     lacksCommittedEntries =
         leaderCommitIndex - matchIndex > (lacksCommittedEntries ? 0 : MAX_READY_LAG);
   }

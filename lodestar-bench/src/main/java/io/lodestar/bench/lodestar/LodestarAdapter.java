@@ -75,6 +75,7 @@ public final class LodestarAdapter implements StoreAdapter {
           switch (option.getKey()) {
             case "credentials" -> config.withCredentialsDirectory(Path.of(value));
             case "priority" -> config.withPriority(Priority.parse(value));
+            case "rack" -> config.withRack(value);
             case "request_timeout" -> config.withRequestTimeout(Units.parseDuration(value));
             case "write_coalescing_interval" ->
                 config.withWriteCoalescingInterval(Units.parseDuration(value));

@@ -24,6 +24,8 @@ public final class StreamFrames {
   /** A server sends a heartbeat at the end of each such interval in which it sent no block. */
   public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  public static final int MAX_RACK_LENGTH = 255;
+
   /** Streams have event loops of their own, so that fan-out never delays a lookup. */
   private static final int SHARDS_PER_ENDPOINT = 4;
 
@@ -33,9 +35,16 @@ public final class StreamFrames {
    * @param buckets all that the stream reads, on any node; equal sets share their blocks
    * @param columns the projection; it may name columns that do not exist yet
    * @param prefersHistory sends the reader to cold history for every tiered offset
+   * @param rack the client's, or empty. A node in that rack also serves the buckets that it
+   *     follows.
    */
   public record Subscribe(
-      int tableId, UUID tableUuid, BitSet buckets, BitSet columns, boolean prefersHistory) {
+      int tableId,
+      UUID tableUuid,
+      BitSet buckets,
+      BitSet columns,
+      boolean prefersHistory,
+      String rack) {
     public ByteWriter encode() {
       ByteWriter frame = startFrame(FrameType.STREAM_SUBSCRIBE);
       frame.writeVarInt(VERSION);
@@ -45,6 +54,7 @@ public final class StreamFrames {
       frame.writeSizedBytes(buckets.toByteArray());
       frame.writeSizedBytes(columns.toByteArray());
       frame.writeBoolean(prefersHistory);
+      frame.writeString(rack);
       return frame;
     }
 
@@ -61,7 +71,16 @@ public final class StreamFrames {
           tableUuid,
           readBitmap(body, Limits.MAX_BUCKET_COUNT, "buckets"),
           readBitmap(body, Limits.MAX_COLUMN_COUNT, "columns"),
-          body.readBoolean());
+          body.readBoolean(),
+          readRack(body));
+    }
+
+    private static String readRack(ByteReader body) {
+      String rack = body.readString();
+      if (rack.length() > MAX_RACK_LENGTH) {
+        throw new MalformedDataException("the rack exceeds " + MAX_RACK_LENGTH + " characters");
+      }
+      return rack;
     }
 
     private static BitSet readBitmap(ByteReader body, int maxBitCount, String kind) {

@@ -68,6 +68,14 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
+  public boolean canStreamAsFollower() {
+    return bucket.getReplica().isCurrentFollower()
+        && bucket.isReady()
+        && !bucket.isAwaitingEpoch()
+        && bucket.getHistoryGuard().continuesHistoryInItsEpoch();
+  }
+
+  @Override
   public int getLeaderId() {
     return bucket.getLeaderId();
   }

@@ -61,6 +61,14 @@ public interface Changelog {
     return false;
   }
 
+  /**
+   * Returns whether this replica may serve streams as a follower: it keeps up with a live leader,
+   * and its log is known to continue history. It must be polled several times a second.
+   */
+  default boolean canStreamAsFollower() {
+    return false;
+  }
+
   /** Returns the node id of the leader, or {@code NodeInfo.NO_NODE}. */
   int getLeaderId();
 

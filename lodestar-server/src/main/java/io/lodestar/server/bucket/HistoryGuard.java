@@ -99,6 +99,11 @@ public final class HistoryGuard {
     return comparison == Comparison.EQUAL && !hasConflict();
   }
 
+  /** Like {@link #continuesHistory}, but also on a follower, which otherwise checks no epoch. */
+  boolean continuesHistoryInItsEpoch() {
+    return continuesHistory() && history != null && history.epoch() <= bucket.getEpoch().number();
+  }
+
   /** Ends the wait of writes, which must continue during a blob outage. */
   public void reportReadFailure() {
     hasReadFailed = true;

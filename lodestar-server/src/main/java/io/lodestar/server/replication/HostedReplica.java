@@ -18,6 +18,7 @@ import io.lodestar.storage.wal.GroupLog;
 import io.lodestar.storage.wal.WalEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ final class HostedReplica implements Replica {
 
   /** A follower that is further behind is catching up, or its entries would leave the cache. */
   private static final int MAX_DELAYED_ENTRY_COUNT = 12;
+
+  private static final long MAX_FOLLOWER_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   // What a new leader may apply beyond the memory of a state machine that is out of space.
   private static final int MAX_TAKEOVER_ENTRY_COUNT = 1024;
@@ -67,6 +70,8 @@ final class HostedReplica implements Replica {
   private long reportedConfigurationIndex = -1;
   private long announcedTerm;
   private long announcedConfigurationIndex;
+  private long awaitedCommitIndex;
+  private long awaitedSinceNanos;
   private boolean closed;
 
   HostedReplica(
@@ -450,6 +455,19 @@ final class HostedReplica implements Replica {
   @Override
   public boolean isCatchingUp() {
     return raft.isCatchingUp();
+  }
+
+  @Override
+  public boolean isCurrentFollower() {
+    long nowNanos = host.getLoop().getNanoTime();
+    if (raft.getAppliedIndex() >= awaitedCommitIndex) {
+      awaitedCommitIndex = raft.getLeaderCommitIndex();
+      awaitedSinceNanos = nowNanos;
+    }
+    return nowNanos - awaitedSinceNanos < MAX_FOLLOWER_LAG_NANOS
+        && !raft.isLeader()
+        && raft.getLeaderId() != NodeInfo.NO_NODE
+        && !raft.isCatchingUp();
   }
 
   @Override

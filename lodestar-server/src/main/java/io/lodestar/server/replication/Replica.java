@@ -175,6 +175,12 @@ public interface Replica {
   /** Returns true while this replica is recovering, or is not known to have the committed log. */
   boolean isCatchingUp();
 
+  /**
+   * Returns whether this replica follows a live leader, and has applied what that had committed
+   * about a second ago. It measures between calls, which must therefore be frequent.
+   */
+  boolean isCurrentFollower();
+
   /** Returns true if this is the group's only replica, and it is known to have lost data. */
   boolean hasLostOnlyCopy();
 

@@ -15,15 +15,19 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readers of one bucket during one period of this node's leadership. It exists only while it
- * has readers, and belongs to the endpoint's loop.
+ * The readers of one bucket during one period of this node's role as its leader or as a follower.
+ * It exists only while it has readers, and belongs to the endpoint's loop.
  */
 final class BucketFeed {
+  private static final long FOLLOWER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Guarded by the {@link Inbox}. */
   Inbox.@Nullable Update pendingUpdate;
 
@@ -45,6 +49,7 @@ final class BucketFeed {
   private long encodingEndOffset;
 
   private RecentChanges.@Nullable Tail tail;
+  private boolean onFollower;
   private boolean closed;
 
   BucketFeed(long groupId, ShardForwarder forwarder, Consumer<BucketFeed> closeListener) {
@@ -91,7 +96,9 @@ final class BucketFeed {
       Epoch newEpoch,
       TermLog newTerms,
       long initialEndOffset,
-      RecentChanges.Tail newTail) {
+      RecentChanges.Tail newTail,
+      boolean isOnFollower) {
+    onFollower = isOnFollower;
     table = newTable;
     epoch = newEpoch;
     terms = newTerms;
@@ -156,6 +163,8 @@ final class BucketFeed {
       reader.release(EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
     } else if (!subscriber.mayRead(table.name())) {
       reader.release(EventType.PERMISSION_DENIED, 0);
+    } else if (onFollower && !subscriber.acceptsFollowers()) {
+      redirectReader(reader);
     } else {
       subscriber.sendEvent(
           new StreamFrames.BucketEvent(
@@ -169,6 +178,23 @@ final class BucketFeed {
       }
       subscriber.updateLag(reader);
     }
+  }
+
+  /** The reader leaves at once, so that it gets no block before the event. */
+  private void redirectReader(BucketReader reader) {
+    reader.remove();
+    findLeader(
+        0,
+        leaderId ->
+            reader
+                .getSubscriber()
+                .sendEvent(
+                    new StreamFrames.BucketEvent(
+                        reader.getBucket(), EventType.NOT_LEADER, leaderId, 0)));
+  }
+
+  private void findLeader(long delayNanos, IntConsumer callback) {
+    forwarder.getLoop().execute(() -> forwarder.findLeader(groupId, delayNanos, callback));
   }
 
   /** The client compares the first term with its position's, before it gets a change. */
@@ -189,6 +215,17 @@ final class BucketFeed {
   /** This replica may merely be deposed, so only a confirmed end offset can reject the reader. */
   private void checkStartOffset(BucketReader reader) {
     long startOffset = reader.getNextOffset();
+    if (onFollower) {
+      // A follower is usually a little behind, and only the leader can tell that it is not.
+      findLeader(
+          FOLLOWER_WAIT_NANOS,
+          leaderId -> {
+            if (endOffset < startOffset) {
+              reader.release(EventType.NOT_LEADER, leaderId);
+            }
+          });
+      return;
+    }
     LongConsumer check =
         confirmedOffset -> {
           if (confirmedOffset == Changelog.NOT_LEADER) {

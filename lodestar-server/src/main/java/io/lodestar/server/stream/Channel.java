@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The subscribers of the same buckets of a table, which share blocks whatever their projections.
  */
 final class Channel {
-  record Key(int tableId, BitSet buckets, boolean prefersHistory) {}
+  /** The rack decides which of the buckets a subscriber reads on this node. */
+  record Key(int tableId, BitSet buckets, boolean prefersHistory, String rack) {}
 
   /** Lags that differ by fewer changes than this count as equal. */
   private static final long LAG_TOLERANCE = 4096;

@@ -1,5 +1,7 @@
 package io.lodestar.server.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.history.TermLog;
@@ -15,7 +17,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +31,9 @@ final class ShardForwarder implements ChangelogListener {
   /** What a catch-up read found: batches, or else the event that removes the bucket. */
   record ReadResult(List<ChangeBatch> batches, EventType eventType, long eventValue) {}
 
-  private record Watch(BucketFeed feed, Epoch epoch) {}
+  private record Watch(BucketFeed feed, Epoch epoch, boolean isFollower) {}
+
+  private static final long FOLLOWER_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final RecentChanges recentChanges;
@@ -35,6 +41,7 @@ final class ShardForwarder implements ChangelogListener {
   private final Long2ObjectOpenHashMap<Changelog> changelogs = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Watch> watches = new Long2ObjectOpenHashMap<>();
   private final Set<BucketFeed> feedsAwaitingElection = new HashSet<>();
+  private boolean followerCheckScheduled;
 
   ShardForwarder(EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
     recentChanges = new RecentChanges(recentMemory);
@@ -86,7 +93,8 @@ final class ShardForwarder implements ChangelogListener {
 
   @Override
   public void onLeadershipChange(Changelog changelog) {
-    if (!changelog.isLeader()) {
+    Watch watch = watches.get(changelog.getGroupId());
+    if (!changelog.isLeader() || (watch != null && watch.isFollower())) {
       endWatch(changelog, EventType.NOT_LEADER);
     }
   }
@@ -103,35 +111,75 @@ final class ShardForwarder implements ChangelogListener {
     endWatch(changelog, EventType.UNKNOWN_BUCKET);
   }
 
-  void startWatch(BucketFeed feed) {
+  void startWatch(BucketFeed feed, boolean acceptsFollower) {
     Changelog changelog = changelogs.get(feed.getGroupId());
     if (changelog == null) {
       closeFeed(feed, EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
-    } else if (changelog.deferDuringElection(() -> retryWatch(feed))) {
+    } else if (changelog.deferDuringElection(() -> retryWatch(feed, acceptsFollower))) {
       feedsAwaitingElection.add(feed);
-    } else if (!changelog.isLeader() || changelog.hasHistoryConflict()) {
+    } else if (changelog.isLeader()
+        ? changelog.hasHistoryConflict()
+        : !(acceptsFollower && changelog.canStreamAsFollower())) {
       closeFeed(feed, EventType.NOT_LEADER, changelog.getLeaderId());
     } else {
       TableInfo table = changelog.getTable();
       Epoch epoch = changelog.getEpoch();
       TermLog terms = changelog.getTerms();
       long endOffset = changelog.getEndOffset();
-      watches.put(feed.getGroupId(), new Watch(feed, epoch));
+      boolean isFollower = !changelog.isLeader();
+      watches.put(feed.getGroupId(), new Watch(feed, epoch, isFollower));
+      if (isFollower) {
+        scheduleFollowerCheck();
+      }
       RecentChanges.Tail tail = recentChanges.openTail(changelog, endOffset);
       endpoint
           .getLoop()
           .execute(
               () -> {
                 endpoint.getPublisher().shortenPauses();
-                feed.open(table, epoch, terms, endOffset, tail);
+                feed.open(table, epoch, terms, endOffset, tail, isFollower);
               });
     }
   }
 
-  private void retryWatch(BucketFeed feed) {
+  private void retryWatch(BucketFeed feed, boolean acceptsFollower) {
     if (feedsAwaitingElection.remove(feed)) {
-      startWatch(feed);
+      startWatch(feed, acceptsFollower);
     }
+  }
+
+  private void scheduleFollowerCheck() {
+    if (!followerCheckScheduled) {
+      followerCheckScheduled = true;
+      loop.schedule(FOLLOWER_CHECK_INTERVAL_NANOS, this::checkFollowers);
+    }
+  }
+
+  /** Sends the readers of a follower that no longer gets the leader's changes to the leader. */
+  private void checkFollowers() {
+    followerCheckScheduled = false;
+    for (Watch watch : watches.values().stream().filter(Watch::isFollower).toList()) {
+      Changelog changelog = requireNonNull(changelogs.get(watch.feed().getGroupId()));
+      if (changelog.canStreamAsFollower()) {
+        scheduleFollowerCheck();
+      } else {
+        endWatch(changelog, EventType.NOT_LEADER);
+      }
+    }
+  }
+
+  /**
+   * Passes the bucket's leader to {@code callback} after {@code delayNanos}, on the endpoint's
+   * loop.
+   */
+  void findLeader(long groupId, long delayNanos, IntConsumer callback) {
+    loop.schedule(
+        delayNanos,
+        () -> {
+          Changelog changelog = changelogs.get(groupId);
+          int leaderId = changelog == null ? NodeInfo.NO_NODE : changelog.getLeaderId();
+          endpoint.getLoop().execute(() -> callback.accept(leaderId));
+        });
   }
 
   void stopWatch(BucketFeed feed) {

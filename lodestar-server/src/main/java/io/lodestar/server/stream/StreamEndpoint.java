@@ -27,6 +27,7 @@ final class StreamEndpoint {
   private static final int MAX_UNANSWERED_PROBE_COUNT = 5;
 
   private final EventLoop loop;
+  private final String rack;
   private final CatchUpCache cache;
   private final Publisher publisher;
   private final FrameAssembler frameAssembler;
@@ -46,10 +47,11 @@ final class StreamEndpoint {
       Executor catchUpExecutor,
       Executor backfillExecutor,
       SendWindow sendWindow,
-      int shardCount,
+      NodeInfo node,
       MemoryAccount cacheMemory,
       Compression compression) {
     this.loop = loop;
+    rack = node.rack();
     bulkSender = sendWindow.getSender(loop);
     cache = new CatchUpCache(loop, cacheMemory);
     publisher =
@@ -58,8 +60,8 @@ final class StreamEndpoint {
     frameAssembler = new FrameAssembler(loop);
     catchUpScheduler =
         new CatchUpScheduler(loop, catchUpExecutor, backfillExecutor, cache, compression);
-    forwarders = new ShardForwarder[shardCount];
-    unansweredProbeCounts = new int[shardCount];
+    forwarders = new ShardForwarder[node.shardCount()];
+    unansweredProbeCounts = new int[node.shardCount()];
   }
 
   EventLoop getLoop() {
@@ -80,6 +82,10 @@ final class StreamEndpoint {
 
   FrameAssembler getFrameAssembler() {
     return frameAssembler;
+  }
+
+  boolean isInRack(String clientRack) {
+    return !clientRack.isEmpty() && clientRack.equals(rack);
   }
 
   void addShard(int shardIndex, ShardForwarder forwarder) {
@@ -106,7 +112,7 @@ final class StreamEndpoint {
   }
 
   /** Returns the feed of a bucket, or null if its shard is not attached or is stalled. */
-  @Nullable BucketFeed openFeed(long groupId) {
+  @Nullable BucketFeed openFeed(long groupId, boolean acceptsFollower) {
     int shardIndex = GroupIds.getShard(groupId, forwarders.length);
     ShardForwarder forwarder = forwarders[shardIndex];
     if (forwarder == null || unansweredProbeCounts[shardIndex] >= MAX_UNANSWERED_PROBE_COUNT) {
@@ -115,7 +121,7 @@ final class StreamEndpoint {
     if (!feeds.containsKey(groupId)) {
       var feed = new BucketFeed(groupId, forwarder, closedFeed -> feeds.remove(groupId));
       feeds.put(groupId, feed);
-      forwarder.getLoop().execute(() -> forwarder.startWatch(feed));
+      forwarder.getLoop().execute(() -> forwarder.startWatch(feed, acceptsFollower));
     }
     return feeds.get(groupId);
   }

@@ -47,7 +47,7 @@ public final class StreamService {
               environment.newBackgroundExecutor("stream-catch-up-" + i, 1, /* backlog= */ () -> 1),
               environment.newBackgroundExecutor("stream-backfill-" + i, 1),
               sendWindow,
-              shardCount,
+              node,
               memory.openAccount(MemoryPool.STREAM_CACHE, endpointIds.length),
               compression));
     }

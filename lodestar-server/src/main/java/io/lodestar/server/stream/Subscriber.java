@@ -87,7 +87,11 @@ final class Subscriber implements ConnectionListener {
         request = StreamFrames.Subscribe.decode(body);
         channel =
             endpoint.openChannel(
-                new Channel.Key(request.tableId(), request.buckets(), request.prefersHistory()));
+                new Channel.Key(
+                    request.tableId(),
+                    request.buckets(),
+                    request.prefersHistory(),
+                    request.rack()));
         channel.addSubscriber(this);
       }
       case FrameType.STREAM_ADD_BUCKET -> addBucket(StreamFrames.decodeAddBucket(body));
@@ -124,6 +128,10 @@ final class Subscriber implements ConnectionListener {
 
   boolean mayRead(String tableName) {
     return connection.getCaller().hasPermission(Permission.READ, tableName);
+  }
+
+  boolean acceptsFollowers() {
+    return endpoint.isInRack(requireNonNull(request).rack());
   }
 
   boolean isLagging() {
@@ -315,7 +323,8 @@ final class Subscriber implements ConnectionListener {
       throw new MalformedDataException(
           "bucket " + range.bucket() + " was added twice, or is not subscribed");
     }
-    BucketFeed feed = endpoint.openFeed(GroupIds.of(key.tableId(), range.bucket()));
+    BucketFeed feed =
+        endpoint.openFeed(GroupIds.of(key.tableId(), range.bucket()), acceptsFollowers());
     if (feed == null) {
       sendEvent(
           new StreamFrames.BucketEvent(

@@ -6,6 +6,8 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.memory.MemoryAccount;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
@@ -34,14 +36,14 @@ class SubscriberFuzzTest {
             loop,
             loop,
             new SendWindow(),
-            1,
+            new NodeInfo(1, new Address("node", 7400), "", 1),
             MemoryAccount.withFixedLimit(1 << 20),
             Compression.LZ4);
     endpoint.addShard(0, new ShardForwarder(loop, endpoint, MemoryAccount.withFixedLimit(1 << 20)));
     var bits = BitSet.valueOf(new long[] {-1});
     List<ByteWriter> validFrames =
         List.of(
-            new StreamFrames.Subscribe(1, new UUID(1, 2), bits, bits, false).encode(),
+            new StreamFrames.Subscribe(1, new UUID(1, 2), bits, bits, false, "").encode(),
             StreamFrames.encodeAddBucket(new OffsetRange(1, 300, Long.MAX_VALUE)),
             StreamFrames.encodeAddBucket(new OffsetRange(2, 0, 5)),
             StreamFrames.encodeCredit(1 << 20));

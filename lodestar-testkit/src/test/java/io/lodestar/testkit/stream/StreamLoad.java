@@ -2,6 +2,7 @@ package io.lodestar.testkit.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -79,6 +80,7 @@ final class StreamLoad {
     var settings = new HashMap<>(SETTINGS);
     settings.putAll(overrides);
     cluster = new SimulatedCluster(simulation, nodeCount, settings);
+    cluster.setClientRacks(Splitter.on(',').splitToList(settings.getOrDefault("rack", "")));
     var spec =
         TableSpec.of("t", Schema.parse("id BIGINT, data BYTES", "id")).withBucketCount(bucketCount);
     table = await(startClient().client().createTableAsync(spec));
@@ -148,11 +150,11 @@ final class StreamLoad {
     return simulation.getNanoTime() - startNanos.get(missingId);
   }
 
-  private SimulatedClient startClient() {
+  SimulatedClient startClient() {
     return cluster.startClient(Duration.ofSeconds(30));
   }
 
-  private <T> T await(CompletableFuture<T> future) {
+  <T> T await(CompletableFuture<T> future) {
     return simulation.await("a client call", SimulatedCluster.TIMEOUT, future);
   }
 }

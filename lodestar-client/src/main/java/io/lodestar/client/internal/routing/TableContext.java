@@ -134,6 +134,17 @@ public final class TableContext {
     return getShard(bucket, routes.getLeaderId(bucket));
   }
 
+  /** Returns the shard of the first replica in the client's rack, or null if it has none. */
+  public @Nullable ShardAddress findRackReplica(int bucket) {
+    String rack = getClient().getConfig().rack();
+    for (int nodeId : rack.isEmpty() ? List.<Integer>of() : getReplicas(bucket)) {
+      if (requireNonNull(routes.findNode(nodeId)).rack().equals(rack)) {
+        return getShard(bucket, nodeId);
+      }
+    }
+    return null;
+  }
+
   /** Returns the shard that hosts {@code bucket} on one of {@link #getReplicas}. */
   public ShardAddress getShard(int bucket, int nodeId) {
     NodeInfo node = requireNonNull(routes.findNode(nodeId));

@@ -29,6 +29,9 @@ final class BucketState {
   /** Whether the last attempt met a silent endpoint. */
   boolean skippedEndpoint;
 
+  /** Set from a failure of the replica in the client's rack until the next attempt to use it. */
+  boolean avoidsRack;
+
   BucketState(OffsetRange range) {
     bucket = range.bucket();
     nextOffset = range.startOffset();

@@ -1,5 +1,6 @@
 package io.lodestar.client.internal.stream;
 
+import io.lodestar.client.internal.routing.ShardAddress;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -18,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** A stream's subscription at one endpoint, with its credit. Owned by the client's event loop. */
 final class Flow implements ConnectionListener {
   /** Identifies an endpoint. */
-  record Key(int nodeId, Address address, int endpoint) {}
+  record Key(int nodeId, Address address, int endpoint) {
+    static Key of(ShardAddress shard) {
+      return new Key(shard.nodeId(), shard.address(), StreamFrames.getEndpoint(shard.shard()));
+    }
+  }
 
   static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -64,6 +69,10 @@ final class Flow implements ConnectionListener {
 
   Key getKey() {
     return key;
+  }
+
+  boolean hasAnswered() {
+    return answered;
   }
 
   int getTableId() {

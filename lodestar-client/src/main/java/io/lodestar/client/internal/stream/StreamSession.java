@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps every bucket of a stream attached to its leader or to cold history, checks that the offsets
+ * Keeps every bucket of a stream attached to a replica or to cold history, checks that the offsets
  * are contiguous, and fills the delivery queue. Owned by the client's event loop.
  */
 final class StreamSession {
@@ -42,6 +43,9 @@ final class StreamSession {
 
   /** This many attempts follow leader hints without a delay. */
   private static final int IMMEDIATE_RETRY_COUNT = 3;
+
+  private static final long RACK_RETURN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int RACK_RETURNS_PER_REFRESH = 6;
 
   private static final int MIN_WINDOW_BYTES = 512 << 10;
   private static final int MAX_WINDOW_BYTES = 4 << 20;
@@ -72,6 +76,7 @@ final class StreamSession {
 
   private Schema schema;
   private EventLoop.Timer retryTimer = () -> {};
+  private int rackReturnCount;
   private boolean assignmentPending;
   private boolean stopped;
 
@@ -88,7 +93,8 @@ final class StreamSession {
             info.uuid(),
             plan.getBucketSet(),
             plan.getColumnSet(),
-            options.prefersHistory());
+            options.prefersHistory(),
+            client.getConfig().rack());
     sharesConnections = options.end() instanceof StreamEnd.Never && !options.prefersHistory();
     Duration outageTimeout = options.outageTimeout();
     outageTimeoutNanos =
@@ -128,6 +134,9 @@ final class StreamSession {
     }
     assignBuckets();
     checkFlows();
+    if (!subscription.rack().isEmpty()) {
+      loop.schedule(RACK_RETURN_INTERVAL_NANOS, this::returnToRack);
+    }
   }
 
   /** Ends the stream, with a failure unless {@code cause} is null. */
@@ -300,6 +309,7 @@ final class StreamSession {
 
   private void retryElsewhere(BucketState state, Flow flow, int leaderHint) {
     state.flow = null;
+    state.avoidsRack = true;
     table.reportNotLeader(state.bucket, flow.getKey().nodeId(), leaderHint);
     if (state.failureCount++ == 0) {
       state.firstFailureNanos = loop.getNanoTime();
@@ -323,7 +333,7 @@ final class StreamSession {
       if (state.isInHistory()) {
         history.requestRound();
       } else if (state.failureCount <= IMMEDIATE_RETRY_COUNT || nowNanos - state.retryNanos >= 0) {
-        attachToLeader(state, nowNanos);
+        attachToReplica(state, nowNanos);
       } else {
         minDelayNanos = Math.min(minDelayNanos, state.retryNanos - nowNanos);
       }
@@ -337,7 +347,7 @@ final class StreamSession {
     }
   }
 
-  private void attachToLeader(BucketState state, long nowNanos) {
+  private void attachToReplica(BucketState state, long nowNanos) {
     if (state.failureCount > 0 && nowNanos - state.firstFailureNanos > outageTimeoutNanos) {
       stop(
           OffsetFinder.newNoLeaderException(
@@ -352,9 +362,8 @@ final class StreamSession {
       table.requestRoute(state.bucket).thenRun(this::requestAssignment);
       return;
     }
-    ShardAddress leader = table.getLeader(state.bucket);
-    var key =
-        new Flow.Key(leader.nodeId(), leader.address(), StreamFrames.getEndpoint(leader.shard()));
+    ShardAddress rackReplica = state.avoidsRack ? null : table.findRackReplica(state.bucket);
+    var key = Flow.Key.of(rackReplica != null ? rackReplica : table.getLeader(state.bucket));
     Flow flow = flows.computeIfAbsent(key, this::openFlow);
     long retryNanos =
         nowNanos + Math.min(state.failureCount * RETRY_DELAY_STEP_NANOS, MAX_RETRY_DELAY_NANOS);
@@ -371,6 +380,43 @@ final class StreamSession {
       state.flow = flow;
       flow.addBucket(new OffsetRange(state.bucket, state.nextOffset, state.endOffset));
     }
+  }
+
+  /**
+   * Moves the buckets that are read outside the client's rack to their replicas in it, once those
+   * answer. The protocol removes no single bucket, so their flows' other buckets attach again too.
+   */
+  private void returnToRack() {
+    if (stopped) {
+      return;
+    }
+    boolean refreshesRouting = ++rackReturnCount % RACK_RETURNS_PER_REFRESH == 0;
+    Set<Flow> remoteFlows = new LinkedHashSet<>();
+    for (BucketState state : buckets.values()) {
+      Flow flow = state.flow;
+      ShardAddress replica = flow == null ? null : table.findRackReplica(state.bucket);
+      if (flow == null || (replica != null && replica.nodeId() == flow.getKey().nodeId())) {
+        state.avoidsRack &= flow == null;
+      } else if (replica != null
+          && flows.computeIfAbsent(Flow.Key.of(replica), this::openFlow).hasAnswered()) {
+        state.avoidsRack = false;
+        remoteFlows.add(flow);
+      } else if (refreshesRouting) {
+        // A repair may have created a replica in the rack.
+        table.requestRoutingRefresh();
+      }
+    }
+    for (Flow flow : remoteFlows) {
+      flow.close();
+      flows.remove(flow.getKey());
+    }
+    for (BucketState state : buckets.values()) {
+      if (remoteFlows.contains(state.flow)) {
+        state.flow = null;
+        requestAssignment();
+      }
+    }
+    loop.schedule(RACK_RETURN_INTERVAL_NANOS, this::returnToRack);
   }
 
   private Flow openFlow(Flow.Key key) {

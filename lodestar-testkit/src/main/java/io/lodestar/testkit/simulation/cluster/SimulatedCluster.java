@@ -69,6 +69,7 @@ public final class SimulatedCluster {
   private final MemoryFileIO blobs;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
+  private List<String> clientRacks = List.of("");
   private int clientCount;
 
   /** Starts {@code nodeCount} nodes with {@code overrides} as settings, and waits for them. */
@@ -161,11 +162,18 @@ public final class SimulatedCluster {
     SimulatedProcess process = simulation.startProcess(host);
     Lodestar client =
         Lodestar.connectToCluster(
-            ClientConfig.of(addresses).withRequestTimeout(requestTimeout),
+            ClientConfig.of(addresses)
+                .withRequestTimeout(requestTimeout)
+                .withRack(clientRacks.get(clientCount % clientRacks.size())),
             process,
             process.newEventLoop("client"));
     getContext(client).setFileOpener(this::openBlob);
     return new SimulatedClient(host, process, client);
+  }
+
+  /** Gives the next clients these racks in turn. An empty one is none. */
+  public void setClientRacks(List<String> racks) {
+    clientRacks = List.copyOf(racks);
   }
 
   /** Cuts {@code node} off from the other nodes, but not from clients. */

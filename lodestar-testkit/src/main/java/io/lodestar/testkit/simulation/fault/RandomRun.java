@@ -10,6 +10,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -136,6 +137,11 @@ public final class RandomRun {
       settings.put("repair.delay", "10m");
       settings.put("balance.enabled", "false");
     }
+    boolean hasRacks = seed >= 30_000_000 && seed % 7 < 4;
+    if (hasRacks) {
+      // A rack for each node leaves the placement as free as none does.
+      settings.put("rack", "a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p");
+    }
     var shape =
         replacesVoters
             ? UnindexedVoters.SHAPE
@@ -154,6 +160,9 @@ public final class RandomRun {
         kinds);
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
+    if (hasRacks) {
+      cluster.setClientRacks(List.of("a", "b", "c", ""));
+    }
     var audits = new AuditChecker(cluster);
     var loss = new MajorityLoss(cluster, hasFaultsDuringLoss);
     Workload workload;

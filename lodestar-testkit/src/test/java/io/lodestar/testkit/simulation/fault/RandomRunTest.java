@@ -53,6 +53,13 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithRackLocalReadersKeepThePromises() {
+    LongStream.of(30_000_005, 30_000_040, 30_000_068, 30_000_089)
+        .parallel()
+        .forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedsWithCutLinksKeepThePromises() {
     LongStream.range(64, 72).parallel().forEach(RandomRunTest::runSeed);
   }
