@@ -45,6 +45,9 @@ public final class SendWindow {
   /** The rate of a node that sends little says nothing about how fast its bytes leave. */
   private static final long MAX_DRAIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+  private static final long MAX_IDLE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long WAIT_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long NONE = -1;
 
   private final Map<EventLoop, BulkSender> senders = new LinkedHashMap<>();
@@ -58,6 +61,16 @@ public final class SendWindow {
   private long roundTripNanos;
   private long periodRoundTripNanos = NONE;
   private long periodStartNanos;
+
+  /** Whether a flow has waited for the window since the last departure. */
+  private boolean limiting;
+
+  /**
+   * The mean length of the waits, by time, counting those as 0 after which the link still had
+   * bytes. The others come from a lack of CPU time on either side, and the window grows to cover
+   * them.
+   */
+  private double idleWaitNanos;
 
   private long rateSamplePosition;
   private long rateSampleStartNanos;
@@ -89,7 +102,7 @@ public final class SendWindow {
   public synchronized long getSize(TrafficClass trafficClass) {
     return Math.max(
         (long) trafficClass.queueStepCount * MIN_RELEASE_BYTES,
-        (long) (bytesPerNano * (double) getWindowNanos(trafficClass)));
+        (long) (bytesPerNano * ((double) getWindowNanos(trafficClass) + idleWaitNanos)));
   }
 
   synchronized List<BulkSender> listSenders() {
@@ -127,6 +140,7 @@ public final class SendWindow {
    *     since their probes would accumulate in a long queue.
    */
   synchronized boolean isProbeDue(boolean isFlowIdle, long nowNanos) {
+    limiting = true;
     double drainNanos = (double) (releasedPosition - departedPosition) / bytesPerNano;
     long timeoutNanos =
         getWindowNanos(TrafficClass.REPAIR) + Math.min((long) drainNanos, MAX_DRAIN_WAIT_NANOS);
@@ -162,6 +176,10 @@ public final class SendWindow {
       return;
     }
     departedPosition = position;
+    if (limiting) {
+      limiting = false;
+      addWait(nowNanos - silenceStartNanos);
+    }
     lastActivityNanos = nowNanos;
     silenceStartNanos = nowNanos;
     if (timedPosition != NONE && position >= timedPosition) {
@@ -195,6 +213,13 @@ public final class SendWindow {
     periodRoundTripNanos =
         periodRoundTripNanos == NONE ? nanos : Math.min(periodRoundTripNanos, nanos);
     roundTripNanos = Math.min(roundTripNanos, nanos);
+  }
+
+  private void addWait(long nanos) {
+    boolean wasLinkIdle = releasedPosition - departedPosition < MIN_RELEASE_BYTES;
+    double waitNanos = (double) Math.min(nanos, MAX_IDLE_WAIT_NANOS);
+    idleWaitNanos +=
+        ((wasLinkIdle ? waitNanos : 0) - idleWaitNanos) * waitNanos / WAIT_MEMORY_NANOS;
   }
 
   private void addRate(double sample) {

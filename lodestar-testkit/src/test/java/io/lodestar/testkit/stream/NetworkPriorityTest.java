@@ -96,6 +96,17 @@ class NetworkPriorityTest {
     assertThat(load.runSeconds(5).deliveryMillis()).isLessThan(200);
   }
 
+  @Test
+  void lackOfCpuTimeIsNotTakenForCongestion() {
+    SimulatedProcess leader = load.findLeader().getProcess();
+    for (int millis = 0; millis < 10_000; millis += 7) {
+      load.simulation.schedule(Duration.ofMillis(millis), leader::pause);
+      load.simulation.schedule(Duration.ofMillis(millis).plusNanos(6_500_000), leader::resume);
+    }
+    load.runSeconds(2);
+    assertThat(load.runSeconds(7).deliveryMillis()).isLessThan(100);
+  }
+
   private void delayReaders() {
     load.readerProcesses.forEach(SimulatedProcess::pause);
     load.runSeconds(10);
