@@ -9,6 +9,7 @@ import io.lodestar.raft.Message.TimeoutNow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** The leader role of one term: proposals, commitment, membership changes and handover. */
 final class Leader {
@@ -202,6 +203,14 @@ final class Leader {
     }
     retainIfAny(candidates, follower -> follower.readiness == Readiness.READY);
     retainIfAny(candidates, follower -> state.placement.voters().contains(follower.nodeId));
+    if (!state.placement.voters().contains(state.selfId)) {
+      // Only a few groups move at once, so the counts are current. A new node must not get them
+      // all.
+      ToIntFunction<Progress> countLeaders =
+          follower -> state.context.estimateLeaderCount(follower.nodeId);
+      int maxCount = candidates.stream().mapToInt(countLeaders).max().orElse(0);
+      retainIfAny(candidates, follower -> countLeaders.applyAsInt(follower) < maxCount);
+    }
     if (!candidates.isEmpty()) {
       startHandover(candidates.get(Election.getRotation(state.groupId, candidates.size())).nodeId);
     }

@@ -30,6 +30,11 @@ public interface RaftContext {
   /** Returns true if the node answers heartbeats much later than others do. */
   boolean isSlow(int nodeId);
 
+  /** Returns about how many groups {@code nodeId} leads. */
+  default int estimateLeaderCount(int nodeId) {
+    return 0;
+  }
+
   /** Returns true if the node has answered nothing for an election timeout. */
   boolean isSilent(int nodeId);
 

@@ -169,9 +169,8 @@ final class ShardAgent {
       if (substitution == null || substitution.term() != replica.getTerm() || isUnready) {
         substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos, isUnready);
       } else if (nowNanos - substitution.nextTransferNanos()
-              >= (substitution.wasUnready()
-                  ? LeadershipRamp.computeDelayNanos(replica.getGroupId(), rampNanos)
-                  : 0)
+              >= LeadershipRamp.computeDelayNanos(
+                  replica, placement.replicas().getFirst(), substitution.wasUnready(), rampNanos)
           && transferCount < maxTransferCount
           && replica.transferLeadership(placement.replicas().getFirst())) {
         transferCount++;

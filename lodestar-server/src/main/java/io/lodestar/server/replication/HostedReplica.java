@@ -400,6 +400,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public int estimateLeaderCount(int nodeId) {
+    return context.estimateLeaderCount(nodeId);
+  }
+
+  @Override
   public List<Integer> listServableVoters() {
     return raft.listServableVoters();
   }
@@ -558,6 +563,9 @@ final class HostedReplica implements Replica {
 
   private void endLeadership() {
     tracer = null;
+    if (servingTerm != 0) {
+      host.countDeposal();
+    }
     servingTerm = 0;
     addBacklog(-backlogBytes);
   }

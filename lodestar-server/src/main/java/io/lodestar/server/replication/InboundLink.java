@@ -160,6 +160,7 @@ final class InboundLink {
     reply.writeVarLong(countMessageBytes(connection));
     reply.writeVarLong(replies == null ? 0 : replies.getSentFrameCount());
     reply.writeByte(canAcknowledge() ? 1 : 0);
+    reply.writeVarInt(listener.estimateLeaderCount());
     listener.onSyncTimeReported(nodeId, in.readVarLong());
     vote = SlowPeerDetector.Vote.decode(in.readByte());
     for (int remaining = in.readCount(); remaining > 0; remaining--) {

@@ -80,6 +80,7 @@ final class OutboundLink implements ConnectionListener {
   private long replyByteCount;
   private int ticksSinceReply;
 
+  private int peerLeaderCount;
   private boolean confirmationNeeded;
   private int ticksSinceAnswer;
 
@@ -117,6 +118,10 @@ final class OutboundLink implements ConnectionListener {
   boolean isConnected() {
     ticksSinceUse = 0;
     return reachable;
+  }
+
+  int getPeerLeaderCount() {
+    return peerLeaderCount;
   }
 
   boolean isSilent() {
@@ -347,6 +352,7 @@ final class OutboundLink implements ConnectionListener {
       return false;
     }
     boolean canAcknowledge = reader.readByte() != 0;
+    peerLeaderCount = reader.readVarInt();
     if (frameCount >= answered.sentFrameCount()
         || byteCount != deliveredByteCount
         || requireNonNull(connections).messages.getConnection().isTlsHandshakePending()) {

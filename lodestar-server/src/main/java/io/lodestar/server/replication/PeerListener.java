@@ -25,5 +25,8 @@ interface PeerListener {
   /** Returns {@link DiskMonitor#getReportedSyncNanos}, for this shard's heartbeats. */
   long getSyncNanos();
 
+  /** Returns {@link Replica#estimateLeaderCount} for this node. */
+  int estimateLeaderCount();
+
   void onSyncTimeReported(int senderId, long syncNanos);
 }

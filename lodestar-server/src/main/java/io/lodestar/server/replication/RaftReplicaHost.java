@@ -51,6 +51,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final EventLoop loop;
   private final Wal wal;
   private final int nodeId;
+  private final int shardCount;
   private final ReplicationOptions options;
   private final ReplicationMemory memory;
   private final StoredGroups storedGroups;
@@ -80,6 +81,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private long backlogBytes;
 
   private long electionCount;
+  private int leaderCount;
   private boolean flushing;
   private boolean syncing;
   private boolean stopping;
@@ -109,6 +111,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     this.wal = wal;
     this.options = options;
     nodeId = identity.node().id();
+    shardCount = identity.node().shardCount();
     storedGroups = new StoredGroups(wal);
     storedGroups.markRecoveringIfStale();
     peers =
@@ -353,6 +356,16 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   void countElection() {
     electionCount++;
+    leaderCount++;
+  }
+
+  void countDeposal() {
+    leaderCount--;
+  }
+
+  /** See {@link Replica#estimateLeaderCount}. */
+  int estimateLeaderCount() {
+    return leaderCount * shardCount;
   }
 
   void addBacklog(long byteCount) {
@@ -588,6 +601,11 @@ public final class RaftReplicaHost implements ReplicaHost {
     @Override
     public long getSyncNanos() {
       return disk.getReportedSyncNanos();
+    }
+
+    @Override
+    public int estimateLeaderCount() {
+      return RaftReplicaHost.this.estimateLeaderCount();
     }
 
     @Override

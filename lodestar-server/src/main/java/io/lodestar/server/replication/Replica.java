@@ -138,6 +138,12 @@ public interface Replica {
   boolean canTransferLeadership(int nodeId);
 
   /**
+   * Returns how many groups a member's node leads, if all its shards lead as many as the one with
+   * this group; 0 if that is unknown.
+   */
+  int estimateLeaderCount(int nodeId);
+
+  /**
    * Returns the reachable voters whose state machines can serve; none unless this replica leads.
    */
   List<Integer> listServableVoters();

@@ -113,6 +113,15 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
+  public int estimateLeaderCount(int nodeId) {
+    if (nodeId == host.getNodeId()) {
+      return host.estimateLeaderCount();
+    }
+    OutboundLink link = peers.getLink(nodeId, groupId);
+    return link == null ? 0 : link.getPeerLeaderCount();
+  }
+
+  @Override
   public boolean isSilent(int nodeId) {
     OutboundLink link = peers.getLink(nodeId, groupId);
     return link != null && link.isSilent();
