@@ -8,7 +8,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | A lost changelog file is not repaired from the WAL | [Fixed](bug-lost-tiered-file-is-not-repaired.md), also [for metadata](bug-lost-metadata-is-not-repaired.md) |
 | Restored disks that no witness exposes | [Open](bug-restored-disks-lose-writes.md) |
 | A declared loss drops writes and table changes | [Open](bug-declared-loss-drops-writes.md) |
-| A named reader in a longer pipeline | [Open](bug-pipeline-discards-committed-changes.md) |
+| A named reader in a longer pipeline | [Refused](bug-pipeline-discards-committed-changes.md) |
 | **Wrong answers** | |
 | `sql` casts or prints values wrongly | Partly fixed; [open](bug-sql-casts-values.md) |
 | A node that is cut off shows a dropped table | Fixed for `table list`; otherwise [open](bug-cut-off-node-shows-dropped-table.md) |
