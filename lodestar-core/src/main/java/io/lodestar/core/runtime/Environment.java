@@ -29,6 +29,11 @@ public interface Environment {
     return newBackgroundExecutor(name, threadCount);
   }
 
+  /** Like {@link #newBlockingExecutor}, for dozens of threads that together must yield the CPU. */
+  default Executor newLowestPriorityExecutor(String name, int threadCount) {
+    return newBlockingExecutor(name, threadCount);
+  }
+
   Network getNetwork();
 
   /**

@@ -51,6 +51,8 @@ public final class BlobStore implements AutoCloseable {
 
   static final int MAX_CONCURRENT_CALL_COUNT = 48;
 
+  private static final ScopedValue<Boolean> FORBIDS_OVERLAP = ScopedValue.newInstance();
+
   private final DelegateFileIO io;
   private final String root;
   private final Signer signer;
@@ -253,7 +255,7 @@ public final class BlobStore implements AutoCloseable {
             throw e;
           }
         },
-        readExecutor);
+        FORBIDS_OVERLAP.isBound() ? null : readExecutor);
   }
 
   public boolean exists(String name) {
@@ -300,16 +302,24 @@ public final class BlobStore implements AutoCloseable {
     return callAll(calls).subList(0, names.size());
   }
 
+  /**
+   * Runs {@code task}, whose requests then follow each other on its own thread. A shared thread
+   * that it started would keep its priority, and later serve plans.
+   */
+  public static void runWithoutOverlap(Runnable task) {
+    ScopedValue.where(FORBIDS_OVERLAP, true).run(task);
+  }
+
   /** Returns how many of {@link #callAll}'s calls overlap: 1 if requests have little latency. */
   public int getMaxConcurrentCalls() {
-    return metadataExecutor == null ? 1 : MAX_CONCURRENT_CALL_COUNT;
+    return metadataExecutor == null || FORBIDS_OVERLAP.isBound() ? 1 : MAX_CONCURRENT_CALL_COUNT;
   }
 
   /** Returns the results of {@code calls}, which read this store and do not call this method. */
   @CanIgnoreReturnValue
   public <T> List<T> callAll(List<? extends Supplier<T>> calls) {
     Executor executor = metadataExecutor;
-    if (executor == null || calls.size() == 1) {
+    if (executor == null || calls.size() == 1 || FORBIDS_OVERLAP.isBound()) {
       return calls.stream().<T>map(Supplier::get).toList();
     }
     List<CompletableFuture<T>> results =

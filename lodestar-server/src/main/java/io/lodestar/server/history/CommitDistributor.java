@@ -10,6 +10,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.CommitVerifier;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.TableStore;
 import java.util.HashMap;
 import java.util.List;
@@ -27,8 +28,11 @@ import org.slf4j.LoggerFactory;
 final class CommitDistributor {
   private static final Logger LOG = LoggerFactory.getLogger(CommitDistributor.class);
 
-  /** Of buckets, segments and ranges. Both heads travel as JSON, through the control loops. */
+  /** Of buckets and segments. Both heads travel as JSON, through the control loops. */
   private static final int MAX_ITEM_COUNT = 2048;
+
+  /** A small task looks for each in turn. */
+  private static final int MAX_FILE_COUNT = 64;
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final long FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -49,7 +53,7 @@ final class CommitDistributor {
       TableStore store, TableInfo table, Commit parent, HistoryUpdate update) {
     if (localCount > 0
         && update instanceof HistoryUpdate.AppendFiles append
-        && countItems(parent, append) <= MAX_ITEM_COUNT) {
+        && isSmall(parent.head(), update)) {
       NodeInfo worker = selectWorker(table.id());
       if (worker != null) {
         return writeRemotely(worker, store, table, parent, append);
@@ -62,7 +66,7 @@ final class CommitDistributor {
       TableStore store, TableInfo table, Commit parent, HistoryUpdate update) {
     localCount++;
     return context
-        .runBlocking(
+        .runSmallTask(
             () -> {
               CommitVerifier.verifyParent(store, parent);
               return Empty.INSTANCE;
@@ -118,7 +122,7 @@ final class CommitDistributor {
         .advanceGeneration()
         .thenCompose(
             _ ->
-                context.runBlocking(
+                context.runSmallTask(
                     () -> {
                       List<String> names = List.of(store.getBlobName(commit.headName()));
                       if (store.getBlobStore().checkExistence(names).contains(false)) {
@@ -151,9 +155,9 @@ final class CommitDistributor {
     return null;
   }
 
-  private static int countItems(Commit parent, HistoryUpdate.AppendFiles update) {
-    return parent.head().table().bucketCount()
-        + parent.head().segments().size()
-        + update.files().stream().mapToInt(file -> file.ranges().size()).sum();
+  /** Returns whether the cost of a commit is mostly that of a few requests. */
+  static boolean isSmall(Head parent, HistoryUpdate update) {
+    return parent.table().bucketCount() + parent.segments().size() <= MAX_ITEM_COUNT
+        && update.getNewFileLengths().size() <= MAX_FILE_COUNT;
   }
 }

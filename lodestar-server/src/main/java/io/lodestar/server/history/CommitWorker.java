@@ -46,7 +46,7 @@ final class CommitWorker {
             request.clusterAgeMicros(),
             request.seed());
     return Futures.callBlocking(
-        service.getCommitExecutor(),
+        service.getSmallTaskExecutor(),
         service.getNode().controlLoop(),
         () -> {
           CommitVerifier.verifyParent(store, request.parent());

@@ -168,6 +168,7 @@ final class GenerationAdvancer {
   }
 
   private CompletableFuture<Empty> proposeGeneration(StoreGeneration generation) {
+    context.getState().witnessGeneration(generation);
     return context
         .propose(new HistoryCommand.AdvanceGeneration(generation))
         .thenApply(

@@ -32,6 +32,9 @@ final class HistoryLeader {
   /** Polling more tables at once would hold up the control loop, and with it the heartbeats. */
   private static final int TABLES_PER_SLICE = 100;
 
+  /** With more tables, one without a new commit has its maintenance polled only in some ticks. */
+  private static final int MAINTAINED_TABLES_PER_TICK = 1000;
+
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final ControllerHandover handover;
@@ -41,6 +44,7 @@ final class HistoryLeader {
   private final RestorePins pins;
   private final SortedMap<Integer, TableWork> tables = new TreeMap<>();
   private EventLoop.Timer timer;
+  private long tickCount;
 
   HistoryLeader(HistoryService service, ControllerContext controller, HistoryState state) {
     context = new LeaderContext(service, controller, state);
@@ -148,6 +152,7 @@ final class HistoryLeader {
   private void tick() {
     timer = context.getLoop().schedule(context.getService().getTickNanos(), this::tick);
     ClusterMetadata metadata = context.getController().getMetadata();
+    tickCount++;
     tables.keySet().retainAll(metadata.tables().keySet());
     List<List<Integer>> slices =
         Lists.partition(List.copyOf(metadata.tables().keySet()), TABLES_PER_SLICE);
@@ -170,6 +175,7 @@ final class HistoryLeader {
   }
 
   private void pollTables(List<Integer> tableIds) {
+    int stride = Math.max(1, Math.ceilDiv(tables.size(), MAINTAINED_TABLES_PER_TICK));
     for (int tableId : tableIds) {
       TableMetadata table =
           context.isClosed() ? null : context.getController().getMetadata().tables().get(tableId);
@@ -177,8 +183,10 @@ final class HistoryLeader {
         TableWork work = getWork(table.info());
         work.publisher().setTable(table.info());
         // Maintenance comes first, so that the publisher commits its updates in the same tick.
-        work.collection().poll();
-        work.maintenance().poll();
+        if ((tableId + tickCount) % stride == 0 || work.maintenance().hasNewCommit()) {
+          work.collection().poll();
+          work.maintenance().poll();
+        }
         work.publisher().poll();
       }
     }

@@ -14,6 +14,7 @@ import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.Retention;
+import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
@@ -34,6 +35,10 @@ final class HistoryModule implements ControllerModule {
 
   HistoryModule(HistoryService service) {
     this.service = service;
+  }
+
+  void witnessGeneration(StoreGeneration written) {
+    state.witnessGeneration(written);
   }
 
   @Override

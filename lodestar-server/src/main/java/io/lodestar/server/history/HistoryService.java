@@ -27,11 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryService {
   private static final int READ_THREAD_COUNT = 8;
-  private static final int OFFER_THREAD_COUNT = 32;
-
-  /** They mostly wait for the store. {@link CommitScheduler} bounds their CPU time. */
-  private static final int COMMIT_THREAD_COUNT = 64;
-
+  private static final int OFFER_THREAD_COUNT = 2;
+  private static final int COMMIT_THREAD_COUNT = 4;
   private static final int MAX_ACTIVE_READ_COUNT = 1024;
   private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -44,6 +41,7 @@ public final class HistoryService {
   private final StoreMonitor storeMonitor;
   private final Executor readExecutor;
   private final Executor commitExecutor;
+  private final Executor smallTaskExecutor;
   private final Executor offerExecutor;
   private final HistoryModule module = new HistoryModule(this);
   private final TaskWorker worker;
@@ -78,13 +76,26 @@ public final class HistoryService {
     readExecutor = node.environment().newBlockingExecutor("history-read", READ_THREAD_COUNT);
     commitExecutor =
         node.environment().newBackgroundExecutor("history-commit", COMMIT_THREAD_COUNT);
-    offerExecutor = node.environment().newBlockingExecutor("history-offer", OFFER_THREAD_COUNT);
+    smallTaskExecutor =
+        new OverflowExecutor(commitExecutor, node.environment(), "history-overflow");
+    offerExecutor =
+        new OverflowExecutor(
+            node.environment().newBlockingExecutor("history-offer", OFFER_THREAD_COUNT),
+            node.environment(),
+            "history-offer-overflow");
     new PlanHandler(this).registerRpcs(node.rpcServer());
     storeProbe = new StoreProbe(node, blobs, checkedBlobs);
     storeMonitor = new StoreMonitor(node, checkedBlobs);
     var voter = new GenerationVoter(node, checkedBlobs);
     node.rpcServer()
-        .register(GenerationVoter.REQUEST_VOTE, (request, _) -> voter.castVote(request));
+        .register(
+            GenerationVoter.REQUEST_VOTE,
+            (request, _) -> {
+              if (request.location().equals(blobs.getLocation(""))) {
+                module.witnessGeneration(request.successor());
+              }
+              return voter.castVote(request);
+            });
     node.rpcServer()
         .register(
             ControllerHandover.PROBE_STORE,
@@ -192,6 +203,11 @@ public final class HistoryService {
   /** Runs the one request per offered file, which must not queue behind commits or plans. */
   Executor getOfferExecutor() {
     return offerExecutor;
+  }
+
+  /** Runs the steps of commits that take a few requests and little CPU time. */
+  Executor getSmallTaskExecutor() {
+    return smallTaskExecutor;
   }
 
   Executor getCommitExecutor() {

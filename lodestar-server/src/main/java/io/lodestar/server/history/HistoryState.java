@@ -13,7 +13,9 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.metadata.Marker;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -40,6 +42,12 @@ final class HistoryState {
 
   private final PurgeState purges = new PurgeState();
   private final RestoreState restores = new RestoreState();
+
+  /** Not replicated; see {@link #isConfirmed}. */
+  private final Set<Integer> confirmedTableIds = new HashSet<>();
+
+  private @Nullable StoreGeneration witnessedGeneration;
+  private boolean isLogLive;
   private long acceptedBytes;
   private @Nullable UUID storeId;
   private @Nullable StoreGeneration generation;
@@ -68,6 +76,29 @@ final class HistoryState {
     return acceptedBytes;
   }
 
+  /**
+   * Notes that a running leader with this node's blob location has written {@code written}. The
+   * commands after the one that commits it are then no replay of an older log.
+   */
+  void witnessGeneration(StoreGeneration written) {
+    witnessedGeneration = written;
+  }
+
+  /**
+   * Returns whether a leader has published a commit of the table while this process followed it.
+   * That leader had compared the state with the store, so no marker can be ahead of it: that takes
+   * older disks, which need a restart, or a forced recovery.
+   */
+  boolean isConfirmed(int tableId) {
+    return confirmedTableIds.contains(tableId);
+  }
+
+  private void clearConfirmations() {
+    confirmedTableIds.clear();
+    witnessedGeneration = null;
+    isLogLive = false;
+  }
+
   PurgeState getPurges() {
     return purges;
   }
@@ -89,12 +120,19 @@ final class HistoryState {
     switch (command) {
       case HistoryCommand.ChooseStore choose ->
           storeId = Objects.requireNonNullElse(storeId, choose.storeId());
-      case HistoryCommand.AdvanceGeneration advance -> generation = advance.generation();
+      case HistoryCommand.AdvanceGeneration advance -> {
+        generation = advance.generation();
+        isLogLive |= generation.equals(witnessedGeneration);
+      }
       case HistoryCommand.AcceptFile accept ->
           changeAcceptedFiles(
               accept.tableId(), table -> table.acceptFile(accept.file(), accept.epochs()));
-      case HistoryCommand.Publish publish ->
-          changeAcceptedFiles(publish.tableId(), table -> table.publish(publish));
+      case HistoryCommand.Publish publish -> {
+        changeAcceptedFiles(publish.tableId(), table -> table.publish(publish));
+        if (isLogLive) {
+          confirmedTableIds.add(publish.tableId());
+        }
+      }
       case HistoryCommand.PublishExpiry expiry -> applyCommand(expiry.publish());
       case HistoryCommand.AdoptMarker adopt ->
           changeAcceptedFiles(adopt.tableId(), table -> table.adoptMarker(adopt.marker()));
@@ -231,6 +269,7 @@ final class HistoryState {
   void updateTables(ClusterMetadata previous, ClusterMetadata current) {
     if (MetadataVersions.countRecoveries(current.version())
         > MetadataVersions.countRecoveries(previous.version())) {
+      clearConfirmations();
       purges.discardRequests();
       restores.discardRequests();
     }
@@ -241,6 +280,7 @@ final class HistoryState {
               // A forced recovery can replace an uncommitted table with another of the same id.
               TableMetadata currentTable = current.tables().get(id);
               if (currentTable == null || !currentTable.info().uuid().equals(table.info().uuid())) {
+                confirmedTableIds.remove(id);
                 restores.finishLoading(table.info().uuid());
                 recordRemoval(table, tables.remove(id), current.version() > previous.version() + 1);
               }
@@ -305,6 +345,7 @@ final class HistoryState {
         "history state has format version %s; expected 1..%s",
         snapshot.formatVersion(),
         FORMAT_VERSION);
+    clearConfirmations();
     storeId = snapshot.storeId();
     generation = snapshot.generation();
     tables.clear();

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -181,11 +182,18 @@ final class LeaderContext {
   CompletableFuture<Commit> writeCommit(
       TableStore store, TableInfo table, Head parent, HistoryUpdate update) {
     Commit.Context commitContext = createCommitContext(store, table);
-    return runBlocking(() -> Commit.write(parent, update, commitContext))
+    Executor executor =
+        CommitDistributor.isSmall(parent, update)
+            ? service.getSmallTaskExecutor()
+            : service.getCommitExecutor();
+    return Futures.callBlocking(
+            executor, getLoop(), () -> Commit.write(parent, update, commitContext))
         .thenCompose(commit -> generations.advanceGeneration().thenApply(_ -> commit))
         .thenCompose(
             commit ->
-                runBlocking(
+                Futures.callBlocking(
+                    executor,
+                    getLoop(),
                     () -> {
                       CommitVerifier.verifyFiles(store, update);
                       CommitVerifier.verifyMetadata(store, commit);
@@ -206,6 +214,11 @@ final class LeaderContext {
   /** Runs blocking work of the controller. The result completes on the control loop. */
   <T> CompletableFuture<T> runBlocking(Callable<T> work) {
     return Futures.callBlocking(service.getCommitExecutor(), getLoop(), work);
+  }
+
+  /** Like {@link #runBlocking}, for a few requests that every table may need at the same time. */
+  <T> CompletableFuture<T> runSmallTask(Callable<T> work) {
+    return Futures.callBlocking(service.getSmallTaskExecutor(), getLoop(), work);
   }
 
   /** Throws {@link RpcError#NOT_LEADER} if the term has ended. */

@@ -63,8 +63,8 @@ final class MetadataRepairer {
   private final Set<String> namesToReplace = new TreeSet<>();
 
   private long nextRepairNanos;
-  private long polledSequence;
-  private int idleTickCount;
+  private long polledSequence = -1;
+  private long nextMarkerCheckNanos;
   private boolean isReadingMarker;
   private boolean hasReport;
   private boolean hasLostPage;
@@ -133,20 +133,22 @@ final class MetadataRepairer {
    * commit writes the marker again, so only that of an idle table is read here.
    */
   private void pollMarker(long sequence) {
-    idleTickCount = sequence == polledSequence ? idleTickCount + 1 : 0;
-    polledSequence = sequence;
+    long nowNanos = context.getLoop().getNanoTime();
+    long tickNanos = context.getService().getTickNanos();
     int tableCount = context.getController().getMetadata().tables().size();
     int tickCount = Math.max(MARKER_CHECK_TICK_COUNT, tableCount / MAX_MARKER_CHECKS_PER_TICK);
-    // The table's id spreads the checks of tables that became idle together, as after an election.
-    int phase = publisher.getTable().id() % (tickCount - MARKER_CHECK_TICK_COUNT + 1);
-    if (idleTickCount >= MARKER_CHECK_TICK_COUNT
-        && (idleTickCount - MARKER_CHECK_TICK_COUNT) % tickCount == phase
-        && sequence > 0
-        && !isReadingMarker) {
+    if (sequence != polledSequence) {
+      polledSequence = sequence;
+      // The table's id spreads the checks of tables that became idle together, as after an
+      // election.
+      int phase = publisher.getTable().id() % (tickCount - MARKER_CHECK_TICK_COUNT + 1);
+      nextMarkerCheckNanos = nowNanos + (MARKER_CHECK_TICK_COUNT + phase) * tickNanos;
+    } else if (nowNanos - nextMarkerCheckNanos >= 0 && sequence > 0 && !isReadingMarker) {
+      nextMarkerCheckNanos = nowNanos + tickCount * tickNanos;
       isReadingMarker = true;
       // The store reports a failure that shows damage.
       context
-          .runBlocking(() -> store.readMarker(sequence))
+          .runSmallTask(() -> store.readMarker(sequence))
           .whenComplete((_, _) -> isReadingMarker = false);
     }
   }

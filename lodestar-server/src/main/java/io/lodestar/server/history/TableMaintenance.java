@@ -52,6 +52,7 @@ final class TableMaintenance {
   private final ExpiryPreparer expiry;
   private final BaseCopier baseCopier;
   private final Map<List<Base>, CompletableFuture<Empty>> baseCommits = new HashMap<>();
+  private long polledSequence;
   private int baseJobCount;
   private boolean expiring;
 
@@ -97,12 +98,18 @@ final class TableMaintenance {
         || head.compactions().stream().anyMatch(compaction -> compaction.stamp() < sequence);
   }
 
+  /** Returns whether the last {@link #poll} had an earlier commit, or none. */
+  boolean hasNewCommit() {
+    return publisher.getState().getPublished().sequence() != polledSequence;
+  }
+
   void poll() {
     Commit commit = publisher.findMarkedCommit();
     if (commit == null) {
       return;
     }
     Head head = commit.head();
+    polledSequence = head.sequence();
     long nowMicros = context.getTimeMicros();
     compactor.poll(head);
     if (!expiring) {

@@ -76,6 +76,7 @@ final class TablePublisher {
   /** Whether a node lacks offsets of the published commit, whose marker may be unwritten. */
   private boolean isRecoveryAwaited;
 
+  private boolean mayResume = true;
   private boolean needsRelocation;
   private boolean isHeadLost;
   private boolean busy;
@@ -211,7 +212,9 @@ final class TablePublisher {
     }
     Commit parent = findMarkedCommit();
     if (parent == null) {
-      return this::recover;
+      return mayResume && context.getState().isConfirmed(table.id()) && marked == null
+          ? this::resume
+          : this::recover;
     }
     if (needsRelocation) {
       // Any other commit could record the new location, and so hide the old manifests.
@@ -236,7 +239,7 @@ final class TablePublisher {
   }
 
   CompletableFuture<TieringRpcs.FileTerms> beginFile(TieringRpcs.BeginFile request) {
-    return checkRecovered()
+    return checkStateCurrent()
         .thenApply(
             _ -> {
               checkCapacity();
@@ -249,7 +252,7 @@ final class TablePublisher {
   }
 
   CompletableFuture<Empty> offerFile(TieringRpcs.OfferFile request) {
-    return checkRecovered()
+    return checkStateCurrent()
         .thenCompose(_ -> checkVisible(request.file()))
         .thenCompose(
             _ -> {
@@ -330,7 +333,13 @@ final class TablePublisher {
     return checkRecovered().thenApply(_ -> requireNonNull(marked).head());
   }
 
-  /** The state may be behind the markers until they have been compared once. */
+  /** The state may be behind the markers until some leader has compared them. */
+  private CompletableFuture<Empty> checkStateCurrent() {
+    return context.getState().isConfirmed(table.id())
+        ? CompletableFuture.completedFuture(Empty.INSTANCE)
+        : checkRecovered();
+  }
+
   private CompletableFuture<Empty> checkRecovered() {
     if (marked != null) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
@@ -392,6 +401,29 @@ final class TablePublisher {
             });
   }
 
+  /**
+   * Continues the work of an earlier leader in two requests, and commits what it had accepted. If
+   * that fails, a {@linkplain #recover recovery} follows.
+   */
+  private CompletableFuture<?> resume() {
+    mayResume = false;
+    Marker published = state.getPublished();
+    return context
+        .runSmallTask(
+            () -> {
+              var commit = new Commit(published.head(), store.readHead(published.head()));
+              writeMarker(commit, published);
+              return commit;
+            })
+        .thenCompose(
+            commit -> {
+              marked = commit;
+              return state.getAcceptedFiles().isEmpty()
+                  ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                  : commitAcceptedFiles();
+            });
+  }
+
   /** Loads the published head and writes its marker, or adopts a marker that is ahead. */
   private CompletableFuture<?> recover() {
     Marker published = state.getPublished();
@@ -399,7 +431,7 @@ final class TablePublisher {
     long nowMicros = context.getTimeMicros();
     return context
         .claimStore()
-        .thenCompose(_ -> context.runBlocking(() -> findNewerMarker(published)))
+        .thenCompose(_ -> context.runSmallTask(() -> findNewerMarker(published)))
         .thenCompose(
             newer -> {
               if (newer.isEmpty()) {
@@ -413,7 +445,7 @@ final class TablePublisher {
         .thenCompose(
             marker ->
                 context
-                    .runBlocking(() -> loadCommit(marker, definition, nowMicros))
+                    .runSmallTask(() -> loadCommit(marker, definition, nowMicros))
                     .exceptionallyCompose(
                         failure ->
                             loadReadableCommit(marker)
@@ -446,7 +478,7 @@ final class TablePublisher {
             substitute -> {
               var append = new HistoryUpdate.AppendFiles(substitute.files());
               return context
-                  .runBlocking(
+                  .runSmallTask(
                       () -> {
                         // Markers must be consecutive.
                         store.writeMarker(lost);
@@ -475,7 +507,7 @@ final class TablePublisher {
 
   private CompletableFuture<?> loadReadableCommit(Marker marker) {
     return context
-        .runBlocking(
+        .runSmallTask(
             () -> {
               String headName = store.readMarker(marker.sequence()).head();
               return new Commit(headName, store.readHead(headName));
@@ -485,7 +517,7 @@ final class TablePublisher {
 
   private CompletableFuture<Commit> detectMove(Commit commit) {
     return context
-        .runBlocking(() -> IcebergLocation.hasMoved(store, commit.head()))
+        .runSmallTask(() -> IcebergLocation.hasMoved(store, commit.head()))
         .thenApply(
             hasMoved -> {
               needsRelocation |= hasMoved;
@@ -596,7 +628,7 @@ final class TablePublisher {
         .thenCompose(
             _ -> {
               Marker published = state.getPublished();
-              return context.runBlocking(() -> writeMarker(commit, published));
+              return context.runSmallTask(() -> writeMarker(commit, published));
             })
         .whenComplete(
             (_, failure) -> {

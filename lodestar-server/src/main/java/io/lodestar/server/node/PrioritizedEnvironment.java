@@ -38,6 +38,11 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
     return newExecutor(name, threadCount, ThreadClass.BACKGROUND);
   }
 
+  @Override
+  public Executor newLowestPriorityExecutor(String name, int threadCount) {
+    return newExecutor(name, threadCount, ThreadClass.LOWEST);
+  }
+
   /** An unprivileged thread cannot regain weight, so each weight has its own threads. */
   @Override
   public Executor newBackgroundExecutor(String name, int threadCount, DoubleSupplier backlog) {

@@ -31,6 +31,9 @@ enum ThreadClass {
       /* niceIncrement= */ Runtime.getRuntime().availableProcessors() == 1 ? 0 : 10,
       /* sliceNanos= */ 0),
 
+  /** A thread of a large background pool. 64 of them together have the weight of one loop. */
+  LOWEST(/* policy= */ 3, /* niceIncrement= */ 19, /* sliceNanos= */ 0),
+
   /** Background work that is falling behind, with a third of the weight. */
   BACKLOGGED(/* policy= */ 3, BACKGROUND.niceIncrement / 2, /* sliceNanos= */ 0),
 

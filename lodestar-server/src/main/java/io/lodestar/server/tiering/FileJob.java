@@ -35,8 +35,13 @@ final class FileJob {
    * @param file null if there was nothing to write
    * @param written the bucket of each of the file's ranges
    * @param remaining the buckets with changes that did not fit the file's size or day
+   * @param hasSkippedBucket whether a bucket's log gave no changes
    */
-  record Result(@Nullable ChangelogFile file, List<Backlog> written, List<Backlog> remaining) {}
+  record Result(
+      @Nullable ChangelogFile file,
+      List<Backlog> written,
+      List<Backlog> remaining,
+      boolean hasSkippedBucket) {}
 
   private static final int MAX_READ_AHEAD_COUNT = 64;
   private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
@@ -61,6 +66,7 @@ final class FileJob {
   private @Nullable ChangelogFileWriter writer;
   private long firstReadBytes;
   private long byteCount;
+  private boolean hasSkippedBucket;
   private int day;
 
   FileJob(
@@ -120,7 +126,9 @@ final class FileJob {
     if (file != null) {
       checkRanges(file);
     }
-    var outcome = new Result(file, written.stream().map(Input::backlog).toList(), remaining);
+    var outcome =
+        new Result(
+            file, written.stream().map(Input::backlog).toList(), remaining, hasSkippedBucket);
     context.loop().execute(() -> result.complete(outcome));
   }
 
@@ -203,6 +211,7 @@ final class FileJob {
         return BUCKET_ENDED;
       }
     }
+    hasSkippedBucket |= batches.isEmpty();
     return batches.isEmpty() ? BUCKET_ENDED : batches.getLast().getEndOffset();
   }
 

@@ -56,6 +56,10 @@ final class TableTiering {
   private long pendingBytes;
   private boolean inRound;
   private boolean lastRoundFailed;
+
+  /** Whether the last round could not read a log, as before its comparison with history. */
+  private boolean hasSkippedBucket;
+
   private boolean isRoundRequested;
 
   TableTiering(
@@ -103,7 +107,7 @@ final class TableTiering {
 
   /** Returns an upper bound of the age of the changes in {@code backlogs} that no round wrote. */
   long getWaitedNanos(List<Backlog> backlogs) {
-    return lastRoundFailed || backlogs.stream().anyMatch(Backlog::isInherited)
+    return lastRoundFailed || hasSkippedBucket || backlogs.stream().anyMatch(Backlog::isInherited)
         ? Long.MAX_VALUE
         : context.loop().getNanoTime() - coveredAtNanos;
   }
@@ -144,6 +148,7 @@ final class TableTiering {
   void startRound(List<Backlog> backlogs, long delayNanos) {
     roundStartNanos = context.loop().getNanoTime();
     coveredAtNanos = roundStartNanos;
+    hasSkippedBucket = false;
     isRoundRequested = false;
     inRound = true;
     if (delayNanos == 0) {
@@ -191,7 +196,11 @@ final class TableTiering {
         .controller()
         .callLeader(TieringRpcs.BEGIN_FILE, request, CALL_TIMEOUT_NANOS)
         .thenCompose(terms -> startFile(backlogs, terms, isBuffered))
-        .thenCompose(result -> offerFile(result, backlogs));
+        .thenCompose(
+            result -> {
+              hasSkippedBucket |= result.hasSkippedBucket();
+              return offerFile(result, backlogs);
+            });
   }
 
   private CompletableFuture<FileJob.Result> startFile(

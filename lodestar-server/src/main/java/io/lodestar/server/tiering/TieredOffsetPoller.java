@@ -39,6 +39,11 @@ final class TieredOffsetPoller {
   /** Leaves the blob store's readers to clients, however many tables the controller leaves open. */
   private static final int MAX_READ_COUNT = 16;
 
+  /** While the controller answers, it reads each table once, and all nodes would do so again. */
+  private static final int READS_PER_SECOND_BESIDE_CONTROLLER = 2;
+
+  private static final int MAX_READ_BURST_COUNT = 64;
+
   private final class PolledTable {
     final TableInfo info;
     final long intervalNanos;
@@ -75,6 +80,8 @@ final class TieredOffsetPoller {
   private final long callTimeoutNanos;
   private final TokenBucket queryBudget;
   private final Map<Integer, PolledTable> tables = new HashMap<>();
+  private final TokenBucket readBudget;
+  private boolean isControllerAnswering;
   private boolean isRequesting;
   private int readCount;
 
@@ -84,6 +91,7 @@ final class TieredOffsetPoller {
     this.shards = shards;
     callTimeoutNanos =
         Math.clamp(context.intervalNanos(), TimeUnit.SECONDS.toNanos(1), MAX_CALL_TIMEOUT_NANOS);
+    readBudget = new TokenBucket(context.loop());
     queryBudget = new TokenBucket(context.loop());
   }
 
@@ -155,6 +163,7 @@ final class TieredOffsetPoller {
         .whenComplete(
             (overdueQueries, failure) -> {
               isRequesting = false;
+              isControllerAnswering = failure == null;
               long nowNanos = context.loop().getNanoTime();
               (failure == null ? overdueQueries : queries)
                   .stream()
@@ -191,6 +200,13 @@ final class TieredOffsetPoller {
     PolledTable table = query.table();
     if (table.isReading || readCount == MAX_READ_COUNT) {
       return;
+    }
+    if (isControllerAnswering) {
+      readBudget.refill(READS_PER_SECOND_BESIDE_CONTROLLER, MAX_READ_BURST_COUNT);
+      if (!readBudget.hasTokens()) {
+        return;
+      }
+      readBudget.takeTokens(1);
     }
     readCount++;
     table.isReading = true;

@@ -16,6 +16,7 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.history.OverflowExecutor;
 import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.storage.disk.IoClass;
@@ -87,9 +88,11 @@ public final class TieringService {
             node.diskScheduler()
                 .newBackgroundExecutor("tiering", threadCount, IoClass.TIERING, () -> maxBacklog),
             new JobQueue(threadCount),
-            node.diskScheduler()
-                .newBackgroundExecutor(
-                    "tiering-upload", MAX_BUFFERED_FILE_COUNT, IoClass.TIERING, () -> maxBacklog),
+            new OverflowExecutor(
+                node.diskScheduler()
+                    .newBackgroundExecutor("tiering-upload", 2, IoClass.TIERING, () -> maxBacklog),
+                node.environment(),
+                "tiering-overflow"),
             new JobQueue(MAX_BUFFERED_FILE_COUNT),
             config.get(Settings.TIERING_INTERVAL).toNanos(),
             Math.min(
