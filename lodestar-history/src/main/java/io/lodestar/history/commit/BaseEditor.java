@@ -214,7 +214,8 @@ final class BaseEditor {
         newest.countRows(),
         createdMicros,
         nextExpiring.map(Base::timestamp).orElse(Long.MAX_VALUE),
-        nextExpiring.map(Base::clusterAgeMicros).orElse(0L));
+        nextExpiring.map(Base::clusterAgeMicros).orElse(0L),
+        newest.files().stream().mapToLong(Base.BaseFile::length).sum());
   }
 
   private List<Base> readBases(int bucket) {

@@ -5,12 +5,13 @@ import io.lodestar.history.Retention;
 
 /**
  * What scheduling and the current-rows view need to know of a bucket's bases, without reading a
- * page. All fields but the last two describe the newest base.
+ * page. All fields but those of the expiry describe the newest base.
  *
  * @param createdMicros when it was committed
  * @param nextExpiryTimestamp the timestamp of the oldest base above the earliest offset, or {@link
  *     Long#MAX_VALUE}
  * @param nextExpiryAgeMicros the {@link Base#clusterAgeMicros} of that base
+ * @param byteCount the length of its files, or 0 before format version 5
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record BaseSummary(
@@ -19,10 +20,11 @@ public record BaseSummary(
     long rowCount,
     long createdMicros,
     long nextExpiryTimestamp,
-    long nextExpiryAgeMicros) {
+    long nextExpiryAgeMicros,
+    long byteCount) {
   /** Returns the summary of a bucket without bases, whose state at offset 0 is known. */
   public static BaseSummary createEmpty(long createdMicros) {
-    return new BaseSummary(0, 0, 0, createdMicros, Long.MAX_VALUE, 0);
+    return new BaseSummary(0, 0, 0, createdMicros, Long.MAX_VALUE, 0, 0);
   }
 
   public boolean hasExpiredBase(Retention.Cutoff cutoff) {

@@ -62,9 +62,9 @@ final class CommittedTable extends SimulatedTable {
 
   /**
    * Tiers for {@code dayCount} days, six hours at a time, and adds the bases that {@link
-   * BasePolicy} asks for. Returns the bytes of all bases that were written.
+   * BasePolicy} asks for. Returns the bytes of the bases that this call has written.
    */
-  long runBasePolicy(int dayCount, long rowsPerBucket) {
+  long runBasePolicy(int dayCount, long rowsPerBucket, int bytesPerRow) {
     long byteCount = 0;
     while (tick < (long) dayCount * Traffic.TICKS_PER_DAY) {
       long fromTick = tick;
@@ -75,8 +75,8 @@ final class CommittedTable extends SimulatedTable {
           BasePolicy.selectBuckets(
               getHead(), OPTIONS, Traffic.getMicros(tick), _ -> false, Integer.MAX_VALUE)) {
         List<Base> bases =
-            buckets.stream().map(bucket -> createBase(bucket, rowsPerBucket)).toList();
-        byteCount += bases.stream().mapToLong(Base::countRows).sum() * Traffic.BYTES_PER_CHANGE;
+            buckets.stream().map(bucket -> createBase(bucket, rowsPerBucket, bytesPerRow)).toList();
+        byteCount += bases.stream().mapToLong(Base::countRows).sum() * bytesPerRow;
         commitUpdate(new HistoryUpdate.AddBases(bases));
       }
     }
@@ -105,10 +105,10 @@ final class CommittedTable extends SimulatedTable {
     return new ObjectNames(getHead().sequence(), random.nextLong());
   }
 
-  private Base createBase(int bucket, long maxRowCount) {
+  private Base createBase(int bucket, long maxRowCount, int bytesPerRow) {
     long endOffset = getHead().tiered().offsets()[bucket];
     long rowCount = Math.min(maxRowCount, endOffset);
-    long byteCount = rowCount * Traffic.BYTES_PER_CHANGE;
+    long byteCount = rowCount * bytesPerRow;
     long fileCount = Math.ceilDiv(byteCount, OPTIONS.targetFileBytes());
     ObjectNames names = newNames();
     return Base.of(

@@ -168,7 +168,7 @@ class HistoryScaleTest {
     var table = new CommittedTable(sample, new MemoryFileIO().openStore());
     // 2 PB of changes belong to a trillion rows.
     long rowsPerBucket = sample.bytesPerDay() * FULL_DAY_COUNT / 2000 / sampleCount;
-    long byteCount = table.runBasePolicy(DAY_COUNT, rowsPerBucket);
+    long byteCount = table.runBasePolicy(DAY_COUNT, rowsPerBucket, Traffic.BYTES_PER_CHANGE);
     long fileCount =
         table.store.readBasePage(table.getHead(), 0).bases().stream()
             .mapToLong(base -> base.files().size())

@@ -382,7 +382,7 @@ public final class Settings {
           "tiering.interval",
           ofDuration("10ms").withMapper(Settings::capTieringInterval),
           "30s",
-          "The longest time for which committed changes wait to be written to the blob store. At most 90 s is used, which keeps the lag of history within five minutes.");
+          "The longest time for which committed changes wait to be written to the blob store. At most 90 s is used, which keeps the lag of history within five minutes. On a node that leads over 600 tables with changes, those with under 1 MiB wait for up to 180 s.");
 
   public static final Setting<Long> TIERING_SIZE =
       define(
@@ -440,7 +440,7 @@ public final class Settings {
           "history.base-interval",
           ofDuration("10ms"),
           "1h",
-          "The age at which the base of a changed bucket is replaced, for each million of its rows.");
+          "The age at which the base of a changed bucket is replaced, for each 50,000 of its rows. Above a million rows, only changes and the retention replace a base.");
 
   public static final Setting<Integer> HISTORY_BASE_MIN_CHANGES =
       define(
@@ -448,7 +448,7 @@ public final class Settings {
           ofInteger(1, Integer.MAX_VALUE),
           "1000000",
           "A bucket gets a new base early, once its changes since the last one are 1 to 1.5 times"
-              + " the greater of this number and its row count.");
+              + " the greater of this number and its row count, and at least as large as its base.");
 
   public static final Setting<String> S3_ENDPOINT =
       define(

@@ -19,18 +19,19 @@ final class CommitScheduler {
   private static final int MIN_STARTS_PER_TICK = 100;
 
   private static final int MAX_BURST_COUNT = 16;
-  private static final int MAX_ACTIVE_COUNT = 128;
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final LeaderContext context;
   private final int cycleSeconds;
+  private final int maxActiveCount;
   private final TokenBucket starts;
   private final SequencedSet<Step> waiting = new LinkedHashSet<>();
   private int activeCount;
   private boolean isPollScheduled;
 
-  /** Every table gets a turn within {@code cycleSeconds}. */
-  CommitScheduler(LeaderContext context, int cycleSeconds) {
+  /** Every table gets a turn within {@code cycleSeconds}, if {@code maxActiveCount} allows it. */
+  CommitScheduler(LeaderContext context, int cycleSeconds, int maxActiveCount) {
+    this.maxActiveCount = maxActiveCount;
     this.cycleSeconds = cycleSeconds;
     this.context = context;
     starts = new TokenBucket(context.getLoop());
@@ -50,7 +51,7 @@ final class CommitScheduler {
             MIN_STARTS_PER_TICK * 1e9 / (double) context.getService().getTickNanos(),
             (double) context.getController().getMetadata().tables().size() / cycleSeconds),
         MAX_BURST_COUNT);
-    while (!waiting.isEmpty() && starts.hasTokens() && activeCount < MAX_ACTIVE_COUNT) {
+    while (!waiting.isEmpty() && starts.hasTokens() && activeCount < maxActiveCount) {
       starts.takeTokens(1);
       activeCount++;
       waiting.removeFirst().get().whenComplete((_, _) -> activeCount--);

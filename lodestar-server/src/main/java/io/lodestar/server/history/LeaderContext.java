@@ -36,7 +36,12 @@ final class LeaderContext {
   /** Part of P4's five minutes. */
   private static final int COMMIT_CYCLE_SECONDS = 60;
 
-  private static final int RECOVERY_CYCLE_SECONDS = 600;
+  private static final int IDLE_RECOVERY_CYCLE_SECONDS = 600;
+
+  private static final int MAX_COMMIT_COUNT = 128;
+
+  /** Leaves most of a saturated node's time to commits, as when all tables start at once. */
+  private static final int MAX_RECOVERY_COUNT = 24;
 
   private final HistoryService service;
   private final ControllerContext controller;
@@ -45,6 +50,7 @@ final class LeaderContext {
   private final GenerationAdvancer generations;
   private final CommitScheduler commitScheduler;
   private final CommitScheduler recoveryScheduler;
+  private final CommitScheduler idleRecoveryScheduler;
   private final CommitDistributor distributor = new CommitDistributor(this);
   private boolean closed;
 
@@ -54,17 +60,19 @@ final class LeaderContext {
     this.state = state;
     claimer = new StoreClaimer(this, service.getUncheckedBlobStore());
     generations = new GenerationAdvancer(this, service.getReader().getStore().getBlobStore());
-    commitScheduler = new CommitScheduler(this, COMMIT_CYCLE_SECONDS);
-    recoveryScheduler = new CommitScheduler(this, RECOVERY_CYCLE_SECONDS);
+    commitScheduler = new CommitScheduler(this, COMMIT_CYCLE_SECONDS, MAX_COMMIT_COUNT);
+    recoveryScheduler = new CommitScheduler(this, COMMIT_CYCLE_SECONDS, MAX_RECOVERY_COUNT);
+    idleRecoveryScheduler =
+        new CommitScheduler(this, IDLE_RECOVERY_CYCLE_SECONDS, MAX_RECOVERY_COUNT);
   }
 
   CommitScheduler getCommitScheduler() {
     return commitScheduler;
   }
 
-  /** Paces the first reads of the tables for which nothing waits. */
-  CommitScheduler getRecoveryScheduler() {
-    return recoveryScheduler;
+  /** Paces the first reads of tables, for which a node may be waiting. */
+  CommitScheduler getRecoveryScheduler(boolean isAwaited) {
+    return isAwaited ? recoveryScheduler : idleRecoveryScheduler;
   }
 
   CommitDistributor getDistributor() {

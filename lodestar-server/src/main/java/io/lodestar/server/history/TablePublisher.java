@@ -79,7 +79,7 @@ final class TablePublisher {
   private boolean mayResume = true;
   private boolean needsRelocation;
   private boolean isHeadLost;
-  private boolean busy;
+  private CompletableFuture<?> runningStep = CompletableFuture.completedFuture(Empty.INSTANCE);
 
   TablePublisher(LeaderContext context, TableInfo table) {
     this.context = context;
@@ -168,10 +168,9 @@ final class TablePublisher {
     if (isUrgent()) {
       startStep();
     } else if (marked == null
-        && !isRecoveryAwaited
         && state.getAcceptedFiles().isEmpty()
         && state.getPublished().sequence() > 0) {
-      context.getRecoveryScheduler().submitStep(scheduledStep);
+      context.getRecoveryScheduler(isRecoveryAwaited).submitStep(scheduledStep);
     } else {
       context.getCommitScheduler().submitStep(scheduledStep);
     }
@@ -192,20 +191,20 @@ final class TablePublisher {
     if (step == null) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
-    CompletableFuture<?> result = step.get();
-    busy = true;
-    return result.whenComplete(
-        (_, failure) -> {
-          busy = false;
-          if (!context.isClosed()) {
-            backoff.recordOutcome(failure);
-          }
-        });
+    runningStep =
+        step.get()
+            .whenComplete(
+                (_, failure) -> {
+                  if (!context.isClosed()) {
+                    backoff.recordOutcome(failure);
+                  }
+                });
+    return runningStep;
   }
 
   private @Nullable Supplier<CompletableFuture<?>> findStep() {
     // The table may have left the metadata while it waited for its turn.
-    if (busy
+    if (!runningStep.isDone()
         || backoff.isWaiting()
         || context.getController().getMetadata().isTableRemoved(table.id())) {
       return null;
@@ -337,7 +336,22 @@ final class TablePublisher {
   private CompletableFuture<Empty> checkStateCurrent() {
     return context.getState().isConfirmed(table.id())
         ? CompletableFuture.completedFuture(Empty.INSTANCE)
-        : checkRecovered();
+        : awaitRecovery();
+  }
+
+  /** Waits for one attempt, since the caller would otherwise ask five times a second. */
+  private CompletableFuture<Empty> awaitRecovery() {
+    if (marked != null) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    startStep();
+    return runningStep
+        .handle((_, _) -> Empty.INSTANCE)
+        .thenCompose(
+            _ -> {
+              context.checkLeading();
+              return checkRecovered();
+            });
   }
 
   private CompletableFuture<Empty> checkRecovered() {
