@@ -97,7 +97,8 @@ public final class BasePolicy {
     double staggerFactor = 1 + MAX_STAGGER * bucket / head.baseSummaries().size();
     double minChangeCount =
         Math.max(
-            Math.max(base.rowCount(), options.baseMinChanges()), base.byteCount() * changesPerByte);
+            (double) Math.max(base.rowCount(), options.baseMinChanges()),
+            base.byteCount() * changesPerByte);
     return changeCount >= staggerFactor * minChangeCount
         || (changeCount > 0 && (isRefreshDue || ageMicros >= retention.getGranularityMicros()));
   }
