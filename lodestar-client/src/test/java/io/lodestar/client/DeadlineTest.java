@@ -8,6 +8,7 @@ import io.lodestar.core.protocol.Refusal;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +115,19 @@ class DeadlineTest {
     assertThat(cluster.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone)))
         .isLessThan(Duration.ofMillis(300));
     assertThat(cluster.appliedIds).hasSize(2000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void queueWithoutAReachableReplicaResumesAsSoonAsOneAnswers() {
+    await(write(table, 0));
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.setNodeState(nodeId, NodeState.PAUSED));
+    var result = write(table, 1);
+    cluster.runFor(Duration.ofMillis(4500));
+
+    cluster.leaderId = 2;
+    cluster.setNodeState(2, NodeState.UP);
+    assertThat(cluster.runUntil(result::isDone)).isLessThan(Duration.ofMillis(1));
+    assertThat(result.join().isApplied()).isTrue();
   }
 
   private static CompletableFuture<WriteResult> write(Table target, long id) {

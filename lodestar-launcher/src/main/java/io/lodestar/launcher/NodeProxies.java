@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /**
  * A TCP proxy in front of each node, which partitions a local cluster without privileges. Blocked
- * traffic is held and delivered after the heal, as TCP would retransmit it, and nothing is reset.
- * The sender of a connection is the node whose process owns it, or else a client. Thread-safe.
+ * traffic is held and delivered after the heal, as TCP would retransmit it, and is not reset. The
+ * sender of a connection is the node whose process owns it, or else a client. Thread-safe.
  */
 public final class NodeProxies implements AutoCloseable {
   /** Stands for all processes that are not nodes. */
@@ -26,6 +28,10 @@ public final class NodeProxies implements AutoCloseable {
 
   private static final int UNKNOWN = -1;
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Starting threads for thousands of clients that reconnect would take seconds. */
+  private static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("node-proxy").daemon().factory());
 
   private record Direction(int from, int to) {}
 
@@ -45,7 +51,7 @@ public final class NodeProxies implements AutoCloseable {
   /** Starts to forward connections to {@code target}, and returns the proxy's address. */
   Address addProxy(int nodeId, Address target) {
     try {
-      var listener = new ServerSocket(Ports.allocatePort(), 1024, InetAddress.getLoopbackAddress());
+      var listener = new ServerSocket(Ports.allocatePort(), 4096, InetAddress.getLoopbackAddress());
       sockets.add(listener);
       nodeIds.add(nodeId);
       startThread(() -> acceptConnections(listener, nodeId, target));
@@ -70,6 +76,12 @@ public final class NodeProxies implements AutoCloseable {
         blockedDirections.add(new Direction(otherId, nodeId));
       }
     }
+  }
+
+  /** Closes every connection that no node has opened. */
+  public void closeClientConnections() {
+    identifyInitiators();
+    links.stream().filter(link -> link.initiator == CLIENTS).toList().forEach(Link::closeLink);
   }
 
   /** Unblocks all traffic to and from a node. */
@@ -120,7 +132,7 @@ public final class NodeProxies implements AutoCloseable {
   }
 
   private static void startThread(Runnable task) {
-    Thread.ofPlatform().name("node-proxy").daemon().start(task);
+    THREADS.execute(task);
   }
 
   private final class Link {

@@ -83,9 +83,10 @@ public final class BenchCluster implements Servers, AutoCloseable {
             || !layout.settings().containsKey(Settings.BLOB_LOCATION.name()),
         "stop_blob_store needs the cluster's default blob store");
     progress.accept("starting " + layout.nodes() + " nodes in " + directory);
-    // The proxies add latency, so only a run with partitions has them.
+    // The proxies add latency, so only a run that needs them has them.
     ProcessCluster cluster =
         hasFault(workload, Fault.Action.PARTITION)
+                || hasFault(workload, Fault.Action.DISCONNECT_CLIENTS)
             ? ProcessCluster.startWithProxies(directory, spec)
             : ProcessCluster.start(directory, spec);
     return new BenchCluster(cluster, cores, disk, freeBytes);
@@ -196,6 +197,10 @@ public final class BenchCluster implements Servers, AutoCloseable {
       case PARTITION -> {
         cluster.getProxies().isolateFromNodes(node);
         yield () -> cluster.getProxies().reconnectNode(node);
+      }
+      case DISCONNECT_CLIENTS -> {
+        cluster.getProxies().closeClientConnections();
+        yield () -> {};
       }
       case STOP_BLOB_STORE -> {
         cluster.stopBlobStore();

@@ -37,6 +37,8 @@ public record Fault(
     THROTTLE,
     /** The node exchanges no bytes with other nodes, but stays reachable for clients. */
     PARTITION,
+    /** All connections of clients to all nodes are closed at once. */
+    DISCONNECT_CLIENTS,
     /** SIGKILL, then a restart on an empty data directory. */
     WIPE_DISK,
     /** SIGKILL, a copy of the data directory and a restart; then another restart, on the copy. */

@@ -137,6 +137,7 @@ abstract class BucketQueue {
   final void deactivate() {
     active = false;
     timeout = null;
+    dispatcher.stopAwaitingLink(this);
     enqueuedOnLink = false;
   }
 
@@ -190,6 +191,15 @@ abstract class BucketQueue {
                   onResume.run();
                   requestSend();
                 });
+  }
+
+  /** Ends the backoff of a queue that has found no replica reachable. */
+  final void handleLinkReady() {
+    if (link == null && retryTimer != null) {
+      retryTimer.cancel();
+      retryTimer = null;
+      requestSend();
+    }
   }
 
   final void backOff(String reason) {
@@ -284,12 +294,16 @@ abstract class BucketQueue {
       ShardLink candidate = dispatcher.getLink(table.getLeader(bucket));
       candidate.connectIfDue(table.getNodeCount() >= MIN_SHARING_NODE_COUNT);
       if (candidate.isAvailable()) {
+        dispatcher.stopAwaitingLink(this);
         return candidate;
       }
       reason = candidate + ": " + candidate.getFailureReason();
       table.reportNotLeader(bucket, candidate.getNodeId(), NodeInfo.NO_NODE);
     }
-    backOff(reason);
+    // Frequent polling by all buckets would take the loop's time from the connections that they
+    // need.
+    backOff(reason, OUTAGE_BACKOFF_NANOS);
+    dispatcher.awaitLink(this);
     return null;
   }
 }

@@ -16,9 +16,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,6 +53,9 @@ public final class Dispatcher {
   /** The queues that have had a request since the last tick. */
   private final List<BucketQueue> activeQueues = new ArrayList<>();
 
+  /** The queues whose last attempt found no replica reachable. */
+  private final Set<BucketQueue> unreachableQueues = new LinkedHashSet<>();
+
   /** The links that need ticks. An idle connection costs nothing, however many there are. */
   private List<ShardLink> activeLinks = new ArrayList<>();
 
@@ -58,6 +63,7 @@ public final class Dispatcher {
   private final List<Request> releasedRequests = new ArrayList<>();
 
   private long nextReceiverId;
+  private long tickCount;
   private int unreleasedRequestCount;
   private boolean ticking;
   private boolean stopped;
@@ -207,6 +213,23 @@ public final class Dispatcher {
     }
   }
 
+  void awaitLink(BucketQueue queue) {
+    unreachableQueues.add(queue);
+  }
+
+  void stopAwaitingLink(BucketQueue queue) {
+    unreachableQueues.remove(queue);
+  }
+
+  void handleLinkReady(ShardLink link) {
+    for (BucketQueue queue : List.copyOf(unreachableQueues)) {
+      if (queue.table.hasRoute(queue.bucket)
+          && queue.table.getReplicas(queue.bucket).contains(link.getNodeId())) {
+        queue.handleLinkReady();
+      }
+    }
+  }
+
   void handleLinkFailure(ShardLink link, String reason) {
     if (stopped) {
       return;
@@ -286,6 +309,9 @@ public final class Dispatcher {
       }
     }
     tickLinks(nowNanos);
+    if (++tickCount % ShardLink.REJOIN_TICK_COUNT == 0 && !sharedChannels.isEmpty()) {
+      List.copyOf(links.values()).forEach(ShardLink::leaveSeparateChannelIfIdle);
+    }
     activeQueues.removeIf(this::deactivateIfEmpty);
     if (tables.values().removeIf(TableQueues::isDropped)) {
       receivers

@@ -38,7 +38,9 @@ final class ShardLink {
   private static final int CLOSE_TICK_COUNT = 100;
 
   /** Links that a silence has spread over several channels rejoin after this many ticks. */
-  private static final int REJOIN_TICK_COUNT = 50;
+  static final int REJOIN_TICK_COUNT = 50;
+
+  private static final String REJOIN_REASON = "the link moves to the node's shared connection";
 
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -168,9 +170,16 @@ final class ShardLink {
     if (state == State.READY
         && dispatcher.hasBetterChannel(address)
         && ++separatedTickCount >= REJOIN_TICK_COUNT) {
-      disconnect("the link moves to the node's shared connection");
+      disconnect(REJOIN_REASON);
     }
     inUse = false;
+  }
+
+  /** An idle link gets no ticks, and would keep a connection of its own for good. */
+  void leaveSeparateChannelIfIdle() {
+    if (!active && state == State.READY && dispatcher.hasBetterChannel(address)) {
+      disconnect(REJOIN_REASON);
+    }
   }
 
   /** Returns whether further ticks would change nothing until the link is used again. */
@@ -198,6 +207,7 @@ final class ShardLink {
       state = State.READY;
       reconnectDelayNanos = 0;
       requestFlush();
+      dispatcher.handleLinkReady(this);
     }
     if (frame[0] == FrameType.RESPONSE) {
       Responses.read(frame, responses);
