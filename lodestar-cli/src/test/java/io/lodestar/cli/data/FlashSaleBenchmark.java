@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Field;
 import io.lodestar.client.IdempotencyKeys;
 import io.lodestar.client.Lodestar;
@@ -18,9 +19,11 @@ import io.lodestar.client.WriteResult;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -45,6 +48,10 @@ class FlashSaleBenchmark {
   /** Makes the keys of each minute share one time, so that no search can skip their segments. */
   private static final boolean SHARES_TIMES = Boolean.getBoolean("sharesTimes");
 
+  /** With {@code kill} or {@code wipe}, one node after another suffers that fault. */
+  private static final String FAULT = System.getProperty("fault", "none");
+
+  private static final Duration FAULT_INTERVAL = Duration.ofSeconds(30);
   private static final String HEAP_SIZE = System.getProperty("heap", "1536m");
   private static final int WRITES_PER_MINUTE = 60 * WRITES_PER_SECOND;
   private static final int WRITES_PER_REPETITION = 100;
@@ -63,6 +70,7 @@ class FlashSaleBenchmark {
   private final Recorder newKeyMicros = new Recorder(2);
   private final Recorder repetitionMicros = new Recorder(2);
   private final AtomicInteger incompleteCount = new AtomicInteger();
+  private final AtomicInteger omittedKeyCount = new AtomicInteger();
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
   private final SplittableRandom random = new SplittableRandom();
   private Instant startTime;
@@ -84,15 +92,19 @@ class FlashSaleBenchmark {
       table.upsertRow(ITEM.withValue(STOCK, INITIAL_STOCK));
       startTime = Instant.now();
       startNanos = System.nanoTime();
+      var faults =
+          CompletableFuture.runAsync(() -> injectFaults(cluster), Thread::startVirtualThread);
       for (int minute = 0; minute < MINUTE_COUNT; minute++) {
         submitMinute(table, minute);
         System.out.printf(
-            "minute %2d: new keys %s; repetitions %s; %d failures%n",
+            "minute %2d: new keys %s; repetitions %s; %d omitted; %d failures%n",
             minute + 1,
             formatLatencies(newKeyMicros),
             formatLatencies(repetitionMicros),
+            omittedKeyCount.get(),
             failures.size());
       }
+      faults.join();
       while (incompleteCount.get() > 0) {
         Thread.sleep(10);
       }
@@ -104,6 +116,20 @@ class FlashSaleBenchmark {
         assertThatThrownBy(() -> table.write(SALE, formatKey(0)))
             .isInstanceOf(OutcomeUnknownException.class);
       }
+    }
+  }
+
+  private static void injectFaults(ProcessCluster cluster) {
+    long faultCount =
+        FAULT.equals("none") ? 0 : Duration.ofMinutes(MINUTE_COUNT).dividedBy(FAULT_INTERVAL) - 2;
+    for (int index = 0; index < faultCount; index++) {
+      Uninterruptibles.sleepUninterruptibly(FAULT_INTERVAL);
+      int nodeId = index % 3 + 1;
+      cluster.killNode(nodeId);
+      if (FAULT.equals("wipe")) {
+        cluster.wipeDisk(nodeId);
+      }
+      cluster.startNode(nodeId);
     }
   }
 
@@ -138,6 +164,11 @@ class FlashSaleBenchmark {
                     if (firstOffset != 0 && firstOffset != offset) {
                       failures.add("a repetition got another offset");
                     }
+                  } else if (FAULT.equals("wipe")
+                      && offsets.get(index) != 0
+                      && String.valueOf(failure).contains("horizon")) {
+                    // The leader was rebuilt from a snapshot, which omits the older keys.
+                    omittedKeyCount.incrementAndGet();
                   } else {
                     failures.add(
                         String.valueOf(failure == null ? result : failure).replaceAll("\\d+", "N"));
