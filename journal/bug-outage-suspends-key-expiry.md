@@ -1,6 +1,10 @@
 # After an outage, idempotency keys fill their table, and new keys are refused
 
-Status: open.
+Status: ended. Outcome: right.
+
+**Ended by** [timed keys](timed-idempotency-keys.md). Repetitions no longer renew a key, so an outage restarts no timeout, and no limit refuses a new key: older ones move to disk, and are forgotten early if that is full. A restart still delays the expiry by up to one timeout, which costs only disk space. `ExpiryScenarioTest.loadWithinKeyLimitContinuesAfterOutage` passes with its load unchanged.
+
+The rest of this file describes release 0.3.0.
 
 An independent tester (a model) of the operator's tools found it, with a full stop of 20 s under a keyed load at 80% of the limit. Once the table was full, every new key was refused, for up to `session.timeout` and its margin after the outage.
 The refused writes have no effect. Repetitions and writes without a key work.

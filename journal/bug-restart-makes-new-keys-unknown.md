@@ -1,6 +1,10 @@
 # After a restart of all replicas, waiting writes with new keys get an unknown outcome
 
-Status: open.
+Status: ended. Outcome: right.
+
+**Ended by** [timed keys](timed-idempotency-keys.md). The bucket compares the time that the key states with its horizon, and estimates no age. A new key is evaluated however long its call waited, up to `session.timeout` after its creation. `ExpiryScenarioTest.newKeyWhoseCallWaitsForRestartApplies` and `newKeyWhoseCallWaitsForPartitionApplies` pass unchanged.
+
+The rest of this file describes release 0.3.0.
 
 - **Found by** an independent tester (a model) of the core. It is a regression from the fix for [delayed repetitions](bug-delayed-repetition-applies-twice.md).
 - **Symptom:** With `session.timeout=20s` and some expired keys, a one-node cluster restarted in 5 s. About 45 of 800 writes with new keys failed with an unknown outcome, without effect, and so did their repetitions.

@@ -1,6 +1,10 @@
 # One slow request makes a deep pipeline's later new keys fail
 
-Status: open. It is a regression from the fix for [queued repetitions](bug-queued-repetition-applies-twice.md). That fix stays, because a write that applies twice is worse.
+Status: ended. Outcome: right.
+
+**Ended by** [timed keys](timed-idempotency-keys.md). The gateway no longer dates requests; `ArrivalClock`, `BacklogTracker`, `ReadPauses` and their tests are deleted. `HttpRepetitionIT.newKeyBehindSlowRequestApplies` checks it on a real process.
+
+The rest of this file describes release 0.3.0. It is a regression from the fix for [queued repetitions](bug-queued-repetition-applies-twice.md). That fix stays, because a write that applies twice is worse.
 
 An independent tester (a model) of the server's fixes found it with default settings, on a bucket that was expiring keys. One connection kept 300 keyed writes (55 KB) in flight, and read one response 17 s late.
 From 12 s later, every new key got status 504, for 190 s and about 83,000 writes. A depth of 32 passes. No write is lost or applied twice.

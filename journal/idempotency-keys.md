@@ -1,5 +1,7 @@
 # Idempotency keys across a new epoch
 
+[Timed keys](timed-idempotency-keys.md) have replaced the waiting period, the table of blocks and the benchmark below. The rule for which results survive still holds.
+
 ## Problem
 
 A new epoch expired every session. That is safe for an ordinary session, which can never reopen. A key's session is

@@ -89,7 +89,7 @@ public final class RecordingChecker {
     boolean expected =
         failure.message().contains(Failure.NEW_EPOCH_MESSAGE)
             ? epochRefusals.isJustified(failure)
-            : failure.expected();
+            : failure.expected() || isKeyRefusalOfWrongClocks(failure);
     if (expected) {
       report.incrementCount(
           "unavailable: "
@@ -105,6 +105,13 @@ public final class RecordingChecker {
     } else {
       report.addViolation(Violation.Rule.UNEXPECTED_FAILURE, "%s", failure);
     }
+  }
+
+  /** A majority of clocks that is behind makes a right idempotency key seem to be ahead. */
+  private boolean isKeyRefusalOfWrongClocks(Failure failure) {
+    return failure.message().contains("over a minute ahead of the cluster time")
+        && selectEvents(events, WrongClockMajority.class)
+            .anyMatch(wrong -> wrong.startNanos() <= failure.endNanos());
   }
 
   /** Returns null if the changelog cannot serve as the reference. */

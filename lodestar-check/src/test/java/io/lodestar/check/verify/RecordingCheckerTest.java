@@ -307,6 +307,13 @@ class RecordingCheckerTest {
   }
 
   @Test
+  void detectsKeyThatIsRefusedAsAheadBeforeTheClocksAreWrong() {
+    events.add(new Failure("java", 1, false, "over a minute ahead of the cluster time"));
+    events.add(new WrongClockMajority(2));
+    assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
+  }
+
+  @Test
   void detectsAnUnexpectedFailure() {
     events.add(new Failure("java", 1, false, "internal error"));
     assertViolated(Violation.Rule.UNEXPECTED_FAILURE);

@@ -177,12 +177,14 @@ public final class KeyOverlay {
                       ? "which a wrong clock has raised; an operator can run 'lodestar table key-horizon NAME --reset'"
                       : "because they have expired, a node was declared lost or the table was restored"));
     }
-    return creationMillis - nowMillis > KeyIdentity.MAX_LEAD_MILLIS
-        ? new RequestRefusal(
-            Refusal.INVALID,
-            "the idempotency key was created at %s, which is over a minute ahead of the cluster time %s; check the clock that created it"
-                .formatted(Instant.ofEpochMilli(creationMillis), Instant.ofEpochMilli(nowMillis)))
-        : null;
+    if (creationMillis - nowMillis <= KeyIdentity.MAX_LEAD_MILLIS) {
+      return null;
+    }
+    // Until the leader's own clock is verified, it may be the wrong one.
+    return new RequestRefusal(
+        clock.readTime().verified() ? Refusal.INVALID : Refusal.NOT_READY,
+        "the idempotency key was created at %s, which is over a minute ahead of the cluster time %s; check the clock that created it"
+            .formatted(Instant.ofEpochMilli(creationMillis), Instant.ofEpochMilli(nowMillis)));
   }
 
   private static RequestRefusal refuseAsUnknown(String cause) {
