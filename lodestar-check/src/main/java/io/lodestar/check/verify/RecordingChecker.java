@@ -68,7 +68,7 @@ public final class RecordingChecker {
     var report = new Report();
     var epochRefusals = new EpochRefusals(events);
     selectEvents(events, Failure.class)
-        .forEach(failure -> checkFailure(failure, epochRefusals, report));
+        .forEach(failure -> checkFailure(failure, events, epochRefusals, report));
     ReusedNameChecker.checkEvents(events, report);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
@@ -85,11 +85,12 @@ public final class RecordingChecker {
     return events.stream().filter(type::isInstance).map(type::cast);
   }
 
-  private static void checkFailure(Failure failure, EpochRefusals epochRefusals, Report report) {
+  private static void checkFailure(
+      Failure failure, List<Event> events, EpochRefusals epochRefusals, Report report) {
     boolean expected =
         failure.message().contains(Failure.NEW_EPOCH_MESSAGE)
             ? epochRefusals.isJustified(failure)
-            : failure.expected() || isKeyRefusalOfWrongClocks(failure);
+            : failure.expected() || isKeyRefusalOfWrongClocks(failure, events);
     if (expected) {
       report.incrementCount(
           "unavailable: "
@@ -108,7 +109,7 @@ public final class RecordingChecker {
   }
 
   /** A majority of clocks that is behind makes a right idempotency key seem to be ahead. */
-  private boolean isKeyRefusalOfWrongClocks(Failure failure) {
+  private static boolean isKeyRefusalOfWrongClocks(Failure failure, List<Event> events) {
     return failure.message().contains("over a minute ahead of the cluster time")
         && selectEvents(events, WrongClockMajority.class)
             .anyMatch(wrong -> wrong.startNanos() <= failure.endNanos());

@@ -25,8 +25,8 @@ public final class HandlerWaits {
   public static <T extends @Nullable Object> T await(CompletableFuture<T> result) {
     while (true) {
       try {
-        return Uninterruptibles.<T>getUninterruptibly(
-            result, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        Uninterruptibles.getUninterruptibly(result, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return result.join();
       } catch (ExecutionException e) {
         throw e.getCause() instanceof RuntimeException cause
             ? cause

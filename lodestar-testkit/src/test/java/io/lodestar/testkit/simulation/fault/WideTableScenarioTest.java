@@ -96,7 +96,8 @@ class WideTableScenarioTest {
     }
 
     Bucket bucket = cluster.getNode(1).listBuckets().getFirst();
-    Object evaluator = FieldSupport.EXTRACTION.fieldValue("leader.evaluator", Object.class, bucket);
+    Object evaluator =
+        FieldSupport.EXTRACTION.fieldValue("leadership.leader.evaluator", Object.class, bucket);
     assertThat(RetainedArrays.countBytes(evaluator)).isLessThan(1000);
   }
 
