@@ -18,6 +18,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -207,6 +208,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void disableDelayedAcknowledgments() {
     acknowledgingAtOnce = true;
+  }
+
+  @Override
+  public boolean isLoopback() {
+    return channel != null
+        && channel.localAddress() instanceof InetSocketAddress local
+        && channel.remoteAddress() instanceof InetSocketAddress remote
+        && (remote.getAddress().isLoopbackAddress()
+            || remote.getAddress().equals(local.getAddress()));
   }
 
   @Override

@@ -84,6 +84,11 @@ public interface Connection {
    */
   default void disableDelayedAcknowledgments() {}
 
+  /** Returns whether the other side is known to be on this machine. */
+  default boolean isLoopback() {
+    return false;
+  }
+
   /** Returns a count that grows whenever bytes arrive, even those of an incomplete frame. */
   long getReceivedByteCount();
 

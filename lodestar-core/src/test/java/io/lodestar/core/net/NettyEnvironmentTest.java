@@ -188,6 +188,9 @@ class NettyEnvironmentTest {
     peer.send(new byte[] {1});
     peer.frames.take();
 
+    assertThat(CompletableFuture.supplyAsync(peer.connection::isLoopback, clientLoop).get())
+        .isTrue();
+
     clientLoop.execute(() -> peer.connection.setSendLimit(300_000));
     peer.send(new byte[500_000]);
     awaitProgress(peer.connection, 300_000);

@@ -1,5 +1,6 @@
 package io.lodestar.server.network;
 
+import com.google.common.primitives.Longs;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ public final class BulkSender {
 
   /** The longest packet. Smaller shares would divide frames that fit in one. */
   private static final int MIN_SHARE_BYTES = 64 << 10;
+
+  private static final int MIN_RELEASES_PER_WINDOW = 4;
 
   /** Each costs a system call. Of more releases in flight, evenly spaced ones are polled. */
   private static final int MAX_POLL_COUNT = 16;
@@ -51,8 +54,12 @@ public final class BulkSender {
     this.loop = loop;
   }
 
-  public SendWindow getWindow() {
-    return window;
+  /**
+   * Returns how many bytes one release should have at most. A window that was one packet would be
+   * empty after each acknowledgment, like that of an idle link.
+   */
+  public long getMaxReleaseBytes() {
+    return window.getSize(TrafficClass.LIVE_STREAM) / MIN_RELEASES_PER_WINDOW;
   }
 
   /**
@@ -166,7 +173,8 @@ public final class BulkSender {
           || (nowNanos - flow.nextCheckNanos >= 0
               && window.isProbeDue(/* isFlowIdle= */ true, nowNanos)
               && window.isProbeDue(flow.isIdle(), nowNanos))) {
-        release(flow, SendWindow.PROBE_BYTES);
+        release(
+            flow, flow.connection.readSendProgress() == null ? UNMEASURED : SendWindow.PROBE_BYTES);
       }
     }
   }
@@ -197,7 +205,8 @@ public final class BulkSender {
                   (nowNanos - flow.lastReleaseNanos) / 4, POLL_INTERVAL_NANOS, KEEPALIVE_NANOS / 4);
       return false;
     }
-    release(flow, Math.min(maxBytes, shareBytes - progress.unsentByteCount()));
+    release(
+        flow, Longs.min(maxBytes, shareBytes - progress.unsentByteCount(), getMaxReleaseBytes()));
     return true;
   }
 

@@ -16,25 +16,12 @@ import java.util.concurrent.TimeUnit;
  * queue. A slow, distant or dead receiver therefore delays no other. See {@code
  * journal/send-window.md}. Thread-safe.
  */
-public final class SendWindow {
+final class SendWindow {
   /** A smaller release would cost more in system calls than it saves in queueing. */
   static final int MIN_RELEASE_BYTES = 8 << 10;
 
   /** What is sent beyond the bound to obtain an acknowledgment. */
   static final int PROBE_BYTES = 2 << 10;
-
-  // A step of the queue is 0.5 ms and a 16th of the round trip, and at least MIN_RELEASE_BYTES.
-  private static final long STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-  private static final int STEPS_PER_ROUND_TRIP = 16;
-
-  /** A shorter sample would measure the burst that a token bucket allows, and not its rate. */
-  private static final long MIN_RATE_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-  /** The rate and the round trip are the best of the current period and the one before it. */
-  private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** A measurement of the round trip idles the link for two, and may be needed twice a period. */
-  private static final int MIN_ROUND_TRIPS_PER_PERIOD = 64;
 
   /** Repair gets one byte for this many of the other classes, so that it always finishes. */
   private static final int BYTES_PER_REPAIR_BYTE = 15;
@@ -45,35 +32,17 @@ public final class SendWindow {
   /** The rate of a node that sends little says nothing about how fast its bytes leave. */
   private static final long MAX_DRAIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  private static final long MAX_IDLE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final long WAIT_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private static final long NONE = -1;
 
   private final Map<EventLoop, BulkSender> senders = new LinkedHashMap<>();
+  private final LinkEstimate link = new LinkEstimate();
 
   private long releasedPosition;
   private long departedPosition;
   private long repairCreditBytes;
 
-  private double bytesPerNano;
-  private double periodBytesPerNano;
-  private long roundTripNanos;
-  private long periodRoundTripNanos = NONE;
-  private long periodStartNanos;
-
   /** Whether a flow has waited for the window since the last departure. */
   private boolean limiting;
-
-  /**
-   * The mean length of the waits, by time, counting those as 0 after which the link still had
-   * bytes. The others come from a lack of CPU time on either side, and the window grows to cover
-   * them.
-   */
-  private double idleWaitNanos;
-
-  private long rateSamplePosition;
-  private long rateSampleStartNanos;
 
   /** The position whose acknowledgment ends the running measurement of the round trip. */
   private long timedPosition = NONE;
@@ -94,15 +63,13 @@ public final class SendWindow {
   private long silenceStartNanos;
 
   /** Returns the sender for the connections of {@code loop}. */
-  public synchronized BulkSender getSender(EventLoop loop) {
+  synchronized BulkSender getSender(EventLoop loop) {
     return senders.computeIfAbsent(loop, _ -> new BulkSender(this, loop));
   }
 
   /** Returns the bound of {@code trafficClass} in bytes. */
-  public synchronized long getSize(TrafficClass trafficClass) {
-    return Math.max(
-        (long) trafficClass.queueStepCount * MIN_RELEASE_BYTES,
-        (long) (bytesPerNano * ((double) getWindowNanos(trafficClass) + idleWaitNanos)));
+  synchronized long getSize(TrafficClass trafficClass) {
+    return link.getWindowBytes(trafficClass);
   }
 
   synchronized List<BulkSender> listSenders() {
@@ -115,7 +82,7 @@ public final class SendWindow {
     if (inflightBytes > 0
         && timedPosition == NONE
         && drainPosition == NONE
-        && nowNanos - timedReleaseNanos > getPeriodNanos() / 2) {
+        && nowNanos - timedReleaseNanos > link.getPeriodNanos() / 2) {
       drainPosition = releasedPosition;
     }
     long byteCount = getSize(trafficClass) - inflightBytes;
@@ -141,9 +108,9 @@ public final class SendWindow {
    */
   synchronized boolean isProbeDue(boolean isFlowIdle, long nowNanos) {
     limiting = true;
-    double drainNanos = (double) (releasedPosition - departedPosition) / bytesPerNano;
+    long drainNanos = link.estimateTransmissionNanos(releasedPosition - departedPosition);
     long timeoutNanos =
-        getWindowNanos(TrafficClass.REPAIR) + Math.min((long) drainNanos, MAX_DRAIN_WAIT_NANOS);
+        link.getWindowNanos(TrafficClass.REPAIR) + Math.min(drainNanos, MAX_DRAIN_WAIT_NANOS);
     return nowNanos - lastActivityNanos
             >= timeoutNanos + (isFlowIdle ? 0 : lastActivityNanos - silenceStartNanos)
         || (drainPosition != NONE && isDrained() && timedPosition == NONE);
@@ -175,30 +142,21 @@ public final class SendWindow {
     if (position <= departedPosition) {
       return;
     }
-    departedPosition = position;
     if (limiting) {
       limiting = false;
-      addWait(nowNanos - silenceStartNanos);
+      link.addWait(nowNanos - silenceStartNanos, releasedPosition - position < MIN_RELEASE_BYTES);
     }
     lastActivityNanos = nowNanos;
     silenceStartNanos = nowNanos;
     if (timedPosition != NONE && position >= timedPosition) {
       // The receiver of an earlier probe may be delaying its acknowledgment.
       boolean isLastProbe = drainPosition != NONE && position > lastReleasePosition;
-      addRoundTrip(nowNanos - (isLastProbe ? lastReleaseNanos : timedReleaseNanos));
+      link.addRoundTrip(nowNanos - (isLastProbe ? lastReleaseNanos : timedReleaseNanos));
       timedPosition = NONE;
       drainPosition = NONE;
     }
-    long elapsedNanos = Math.abs(nowNanos - rateSampleStartNanos);
-    long sampleNanos = Math.max(MIN_RATE_SAMPLE_NANOS, getWindowNanos(TrafficClass.LIVE_STREAM));
-    addRate((double) (position - rateSamplePosition) / Math.max(elapsedNanos, sampleNanos));
-    if (elapsedNanos >= sampleNanos) {
-      rateSamplePosition = position;
-      rateSampleStartNanos = nowNanos;
-    }
-    if (periodRoundTripNanos != NONE && Math.abs(nowNanos - periodStartNanos) > getPeriodNanos()) {
-      startPeriod(nowNanos);
-    }
+    link.addDeparture(position - departedPosition, nowNanos);
+    departedPosition = position;
   }
 
   synchronized long getDepartedPosition() {
@@ -207,42 +165,5 @@ public final class SendWindow {
 
   private boolean isDrained() {
     return departedPosition >= (drainPosition == NONE ? releasedPosition : drainPosition);
-  }
-
-  private void addRoundTrip(long nanos) {
-    periodRoundTripNanos =
-        periodRoundTripNanos == NONE ? nanos : Math.min(periodRoundTripNanos, nanos);
-    roundTripNanos = Math.min(roundTripNanos, nanos);
-  }
-
-  private void addWait(long nanos) {
-    boolean wasLinkIdle = releasedPosition - departedPosition < MIN_RELEASE_BYTES;
-    double waitNanos = (double) Math.min(nanos, MAX_IDLE_WAIT_NANOS);
-    idleWaitNanos +=
-        ((wasLinkIdle ? waitNanos : 0) - idleWaitNanos) * waitNanos / WAIT_MEMORY_NANOS;
-  }
-
-  private void addRate(double sample) {
-    periodBytesPerNano = Math.max(periodBytesPerNano, sample);
-    bytesPerNano = Math.max(bytesPerNano, sample);
-  }
-
-  private void startPeriod(long nowNanos) {
-    periodStartNanos = nowNanos;
-    roundTripNanos = periodRoundTripNanos;
-    bytesPerNano = periodBytesPerNano;
-    periodRoundTripNanos = NONE;
-    periodBytesPerNano = 0;
-  }
-
-  private long getPeriodNanos() {
-    // After an idle time, a measurement includes the time until the next release polled for it.
-    return Math.clamp(
-        MIN_ROUND_TRIPS_PER_PERIOD * roundTripNanos, MIN_PERIOD_NANOS, 4 * MIN_PERIOD_NANOS);
-  }
-
-  private long getWindowNanos(TrafficClass trafficClass) {
-    return roundTripNanos
-        + trafficClass.queueStepCount * (STEP_NANOS + roundTripNanos / STEPS_PER_ROUND_TRIP);
   }
 }

@@ -11,7 +11,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
 import io.lodestar.server.history.MemberRegistry;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,14 +81,14 @@ final class Member {
       MetadataCache cache,
       MemberRegistry registry,
       Runnable onReady) {
-    var sendWindow = new SendWindow();
-    var opener = new StorageOpener(node, resources, cache, sendWindow);
+    var sendWindows = new SendWindows();
+    var opener = new StorageOpener(node, resources, cache, sendWindows);
     return opener
         .openControllerLog()
         .thenCompose(
             controllerLog -> {
               var controller = new Controller(node, leaderClient, controllerLog.host());
-              var services = new Services(node, resources, controller, sendWindow);
+              var services = new Services(node, resources, controller, sendWindows);
               var agents =
                   IntStream.range(0, node.self().shardCount())
                       .mapToObj(shardIndex -> openShard(node, opener, services, shardIndex))

@@ -7,7 +7,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.RangeRewriter;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;
 import io.lodestar.server.rebuild.TransferService;
@@ -39,14 +39,14 @@ final class Services {
 
   /** Runs on the control loop, before the controller's replica opens. */
   Services(
-      NodeContext node, NodeResources resources, Controller controller, SendWindow sendWindow) {
+      NodeContext node, NodeResources resources, Controller controller, SendWindows sendWindows) {
     this.node = node;
     disk = resources.diskScheduler().getDisk();
     streams =
         new StreamService(
             node.environment(),
             node.self(),
-            sendWindow,
+            sendWindows,
             node.memory(),
             node.config().get(Settings.STREAM_COMPRESSION));
     history = new HistoryService(node, resources.blobs());
@@ -57,7 +57,7 @@ final class Services {
     tiering.start();
     transfers =
         new TransferService(
-            node.diskScheduler(), sendWindow, node.config().get(Settings.REBUILD_RATE));
+            node.diskScheduler(), sendWindows, node.config().get(Settings.REBUILD_RATE));
     rebuildExecutor =
         node.diskScheduler()
             .newBackgroundExecutor(

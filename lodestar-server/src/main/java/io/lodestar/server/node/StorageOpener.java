@@ -12,7 +12,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.replication.RaftReplicaHost;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.ReplicationMemory;
@@ -54,15 +54,15 @@ final class StorageOpener {
 
   private final NodeContext node;
   private final NodeResources resources;
-  private final SendWindow sendWindow;
+  private final SendWindows sendWindows;
   private final MetadataCache cache;
   private final ServerConfig config;
   private final Executor executor;
   private final IndexFactory indexFactory;
 
   StorageOpener(
-      NodeContext node, NodeResources resources, MetadataCache cache, SendWindow sendWindow) {
-    this.sendWindow = sendWindow;
+      NodeContext node, NodeResources resources, MetadataCache cache, SendWindows sendWindows) {
+    this.sendWindows = sendWindows;
     this.cache = cache;
     this.node = node;
     this.resources = resources;
@@ -207,7 +207,7 @@ final class StorageOpener {
                         nodeId -> node.metadata().get().findNode(nodeId),
                         ReplicationOptions.DEFAULT,
                         memory,
-                        sendWindow),
+                        sendWindows),
                     startId));
   }
 }

@@ -122,7 +122,9 @@ final class TransferServer implements FrameHandler {
       this.connection = connection;
       bulkConnection =
           new BulkConnection(
-              service.getSendWindow().getSender(shard.getLoop()), connection, () -> {});
+              service.getSendWindows().getSender(shard.getLoop(), connection),
+              connection,
+              () -> {});
     }
 
     void startRange(TransferFrames.Request request) {

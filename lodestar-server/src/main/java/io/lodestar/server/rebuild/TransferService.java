@@ -2,7 +2,7 @@ package io.lodestar.server.rebuild;
 
 import com.google.common.primitives.Ints;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class TransferService {
   /** Two disk requests, which halves the thread handovers per byte. */
   private static final int MAX_FRAME_LENGTH = 2 * DiskScheduler.REQUEST_LENGTH;
 
-  private final SendWindow sendWindow;
+  private final SendWindows sendWindows;
   private final int frameLength;
   private final Throttle receiveThrottle;
   private final Throttle sendThrottle;
@@ -43,11 +43,11 @@ public final class TransferService {
 
   /** {@code maxBytesPerSecond} limits each direction. */
   public TransferService(
-      DiskScheduler diskScheduler, SendWindow sendWindow, long maxBytesPerSecond) {
+      DiskScheduler diskScheduler, SendWindows sendWindows, long maxBytesPerSecond) {
     frameLength = (int) Math.min(MAX_FRAME_LENGTH, maxBytesPerSecond);
     receiveThrottle = new Throttle(maxBytesPerSecond);
     sendThrottle = new Throttle(maxBytesPerSecond);
-    this.sendWindow = sendWindow;
+    this.sendWindows = sendWindows;
     for (int i = 0; i < WRITE_QUEUE_COUNT; i++) {
       writeQueues.add(
           diskScheduler.newBackgroundQueue(
@@ -55,8 +55,8 @@ public final class TransferService {
     }
   }
 
-  SendWindow getSendWindow() {
-    return sendWindow;
+  SendWindows getSendWindows() {
+    return sendWindows;
   }
 
   /** Returns the length of the rows in a frame: at most a second of the rate limit. */

@@ -1,9 +1,12 @@
 package io.lodestar.server.replication;
 
+import com.google.common.primitives.Longs;
+import io.lodestar.core.runtime.Connection;
 import io.lodestar.raft.Entry;
 import io.lodestar.server.network.TrafficClass;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the entries for one group's followers that are behind, and for which no commit waits. They
@@ -15,6 +18,8 @@ final class GroupBacklog {
   interface EntryReader {
     void readEntries(int maxBytes, Consumer<List<Entry>> callback);
   }
+
+  private static final int MIN_READ_BYTES = 16 << 10;
 
   private final RaftReplicaHost host;
   private final long groupId;
@@ -38,10 +43,8 @@ final class GroupBacklog {
     host.getBacklogReads()
         .submitRead(
             onDone -> {
-              // New entries share the connection, and wait behind one whole read.
-              long windowBytes = host.getBulkSender().getWindow().getSize(TrafficClass.REPAIR);
               reader.readEntries(
-                  (int) Math.min(maxBytes, Math.max(windowBytes, creditBytes)),
+                  limitReadBytes(nodeId, maxBytes),
                   entries -> {
                     int byteCount = entries.stream().mapToInt(each -> each.payload().length).sum();
                     awaitNetwork(
@@ -56,13 +59,35 @@ final class GroupBacklog {
             });
   }
 
+  /** New entries share the connection, and wait behind one whole read. */
+  private int limitReadBytes(int nodeId, int maxBytes) {
+    MessageSender messages = findMessageSender(nodeId);
+    long releaseBytes =
+        messages == null ? 0 : host.getBulkSender(messages.getConnection()).getMaxReleaseBytes();
+    return (int) Math.min(maxBytes, Longs.max(MIN_READ_BYTES, releaseBytes, creditBytes));
+  }
+
   private void awaitNetwork(int nodeId, int byteCount, Runnable send) {
-    OutboundLink link = byteCount <= creditBytes ? null : host.getPeers().getLink(nodeId, groupId);
-    if (link == null) {
+    MessageSender messages = findMessageSender(nodeId);
+    if (messages == null || byteCount <= creditBytes) {
       creditBytes = Math.max(0, creditBytes - byteCount);
       send.run();
-    } else {
-      link.sendBacklog(host.getBulkSender(), byteCount, send);
+      return;
     }
+    Connection connection = messages.getConnection();
+    host.getBulkSender(connection)
+        .deferSend(
+            connection,
+            TrafficClass.REPAIR,
+            byteCount,
+            () -> {
+              send.run();
+              messages.flushMessages();
+            });
+  }
+
+  private @Nullable MessageSender findMessageSender(int nodeId) {
+    OutboundLink link = host.getPeers().getLink(nodeId, groupId);
+    return link == null ? null : link.findMessageSender();
   }
 }

@@ -14,8 +14,6 @@ import io.lodestar.core.runtime.LatencyEstimate;
 import io.lodestar.raft.Message;
 import io.lodestar.raft.MessageCodec;
 import io.lodestar.raft.RaftOptions;
-import io.lodestar.server.network.BulkSender;
-import io.lodestar.server.network.TrafficClass;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayDeque;
@@ -176,21 +174,9 @@ final class OutboundLink implements ConnectionListener {
     }
   }
 
-  /** Runs {@code addMessages} and sends them, once the network has room for repair. */
-  void sendBacklog(BulkSender sender, int byteCount, Runnable addMessages) {
-    if (connections == null) {
-      addMessages.run();
-      return;
-    }
-    MessageSender messages = connections.messages;
-    sender.deferSend(
-        messages.getConnection(),
-        TrafficClass.REPAIR,
-        byteCount,
-        () -> {
-          addMessages.run();
-          messages.flushMessages();
-        });
+  /** Returns the sender of the message connection, or null while that is closed. */
+  @Nullable MessageSender findMessageSender() {
+    return connections == null ? null : connections.messages;
   }
 
   void flushMessages(RetentionLimit retention) {

@@ -17,7 +17,7 @@ import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.server.network.BulkSender;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.replication.ReplicaQueue.Kind;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
@@ -71,7 +71,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ApplyQueue followerApplyQueue;
   private final ApplyDelay applyDelay;
   private final BacklogReads backlogReads;
-  private final BulkSender bulkSender;
+  private final SendWindows sendWindows;
   private final LongSupplier cpuDemandNanos;
   private final RoundRunner rounds;
   private final PacedTask readTask;
@@ -105,7 +105,7 @@ public final class RaftReplicaHost implements ReplicaHost {
       IntFunction<@Nullable NodeInfo> directory,
       ReplicationOptions options,
       ReplicationMemory memory,
-      SendWindow sendWindow) {
+      SendWindows sendWindows) {
     this.memory = memory;
     this.loop = loop;
     this.wal = wal;
@@ -125,7 +125,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     applyDelay = new ApplyDelay(loop, this::scheduleApplying);
     readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
     backlogReads = new BacklogReads(loop);
-    bulkSender = sendWindow.getSender(loop);
+    this.sendWindows = sendWindows;
     rounds =
         new RoundRunner(
             loop,
@@ -326,8 +326,8 @@ public final class RaftReplicaHost implements ReplicaHost {
     return nodeId;
   }
 
-  BulkSender getBulkSender() {
-    return bulkSender;
+  BulkSender getBulkSender(Connection connection) {
+    return sendWindows.getSender(loop, connection);
   }
 
   BacklogReads getBacklogReads() {

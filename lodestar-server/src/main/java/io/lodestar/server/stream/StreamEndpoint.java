@@ -10,8 +10,7 @@ import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.Multiplexer;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.server.network.BulkConnection;
-import io.lodestar.server.network.BulkSender;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -33,7 +32,7 @@ final class StreamEndpoint {
   private final FrameAssembler frameAssembler;
   private final Map<Channel.Key, Channel> channels = new HashMap<>();
   private final CatchUpScheduler catchUpScheduler;
-  private final BulkSender bulkSender;
+  private final SendWindows sendWindows;
   private final @Nullable ShardForwarder[] forwarders;
   private final int[] unansweredProbeCounts;
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
@@ -46,13 +45,13 @@ final class StreamEndpoint {
       Executor liveExecutor,
       Executor catchUpExecutor,
       Executor backfillExecutor,
-      SendWindow sendWindow,
+      SendWindows sendWindows,
       NodeInfo node,
       MemoryAccount cacheMemory,
       Compression compression) {
     this.loop = loop;
     rack = node.rack();
-    bulkSender = sendWindow.getSender(loop);
+    this.sendWindows = sendWindows;
     cache = new CatchUpCache(loop, cacheMemory);
     publisher =
         new Publisher(
@@ -169,7 +168,9 @@ final class StreamEndpoint {
     ReaderConnection(Connection connection) {
       this.connection = connection;
       multiplexer = new Multiplexer<>(connection, this::addSubscriber);
-      bulkConnection = new BulkConnection(bulkSender, connection, this::resumeCatchUps);
+      bulkConnection =
+          new BulkConnection(
+              sendWindows.getSender(loop, connection), connection, this::resumeCatchUps);
     }
 
     private Subscriber addSubscriber(Multiplexer<Subscriber>.Sender sender) {

@@ -12,7 +12,7 @@ import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.server.bucket.ChangelogListener;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.shard.Shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.concurrent.Executor;
@@ -29,7 +29,7 @@ public final class StreamService {
   public StreamService(
       Environment environment,
       NodeInfo node,
-      SendWindow sendWindow,
+      SendWindows sendWindows,
       MemoryBudget memory,
       Compression compression) {
     shardCount = node.shardCount();
@@ -46,7 +46,7 @@ public final class StreamService {
               // A live reader that is behind is already late.
               environment.newBackgroundExecutor("stream-catch-up-" + i, 1, /* backlog= */ () -> 1),
               environment.newBackgroundExecutor("stream-backfill-" + i, 1),
-              sendWindow,
+              sendWindows,
               node,
               memory.openAccount(MemoryPool.STREAM_CACHE, endpointIds.length),
               compression));

@@ -13,7 +13,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.raft.Placement;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -141,7 +141,7 @@ class ReplicationBenchmark {
               id -> nodes.get(id - 1),
               ReplicationOptions.DEFAULT,
               ReplicationMemory.withFixedLimit(64 << 20),
-              new SendWindow());
+              new SendWindows());
       for (int group = 0; group < GROUP_COUNT; group++) {
         List<Integer> voters = List.of(1 + group % 3, 1 + (group + 1) % 3, 1 + (group + 2) % 3);
         opened.openReplica(group, new Placement(1, voters, true), LatencyRecorder::new);

@@ -13,7 +13,7 @@ import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -35,7 +35,7 @@ class SubscriberFuzzTest {
             loop,
             loop,
             loop,
-            new SendWindow(),
+            new SendWindows(),
             new NodeInfo(1, new Address("node", 7400), "", 1),
             MemoryAccount.withFixedLimit(1 << 20),
             Compression.LZ4);

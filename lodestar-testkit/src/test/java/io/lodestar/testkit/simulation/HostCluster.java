@@ -11,7 +11,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.raft.Placement;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.replication.RaftReplicaHost;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
@@ -138,7 +138,7 @@ final class HostCluster {
               id -> servers.get(id - 1).info,
               ReplicationOptions.DEFAULT,
               ReplicationMemory.withFixedLimit(64 << 20),
-              new SendWindow());
+              new SendWindows());
       process
           .getNetwork()
           .listen(

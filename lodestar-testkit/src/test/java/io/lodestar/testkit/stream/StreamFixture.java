@@ -23,7 +23,7 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.server.bucket.ChangelogListener;
-import io.lodestar.server.network.SendWindow;
+import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.stream.StreamService;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
@@ -102,7 +102,7 @@ abstract class StreamFixture {
         new StreamService(
             node,
             nodes.get(1),
-            new SendWindow(),
+            new SendWindows(),
             // The two pools of streams take 8% of a budget.
             new MemoryBudget(cacheBytes * 100 / 8),
             Compression.LZ4);
