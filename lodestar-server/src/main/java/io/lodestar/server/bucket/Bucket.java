@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica of a bucket. It applies committed entries to the log state, the index and the
  * listeners, and passes requests to its {@link BucketLeader} and its {@link Lookups}. {@link
- * Leadership} follows its role, and {@link StateStore} keeps its state durable.
+ * BucketRole} follows its role, and {@link StateStore} keeps its state durable.
  */
 public final class Bucket implements StateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
@@ -65,7 +65,7 @@ public final class Bucket implements StateMachine {
     }
   }
 
-  private final class LeadershipListener implements Leadership.Listener {
+  private final class RoleListener implements BucketRole.Listener {
     @Override
     public BucketLeader createLeader() {
       return new BucketLeader(
@@ -95,7 +95,7 @@ public final class Bucket implements StateMachine {
   private final Changelog changelog;
   private final BucketRows rows;
   private final StateStore stateStore;
-  private final Leadership leadership;
+  private final BucketRole role;
   private final IndexSpaceWaiter indexSpace;
   private final Lookups lookups;
   private final HistoryLagMeter lagMeter;
@@ -119,7 +119,7 @@ public final class Bucket implements StateMachine {
     this.bucket = bucket;
     this.replica = replica;
     changelog = new BucketChangelog(this, context.clock());
-    leadership = new Leadership(context, replica, changelog, new LeadershipListener());
+    role = new BucketRole(context, replica, changelog, new RoleListener());
     indexSpace = new IndexSpaceWaiter(context.index(), replica);
     historyGuard = new HistoryGuard(this, context);
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
@@ -260,7 +260,7 @@ public final class Bucket implements StateMachine {
    * Returns a counter of the bucket's changes and of this replica's lookups and ineffective writes.
    */
   public long countRequests() {
-    return getEndOffset() + lookupCount + leadership.countIneffectiveWrites();
+    return getEndOffset() + lookupCount + role.countIneffectiveWrites();
   }
 
   public long getLookupCount() {
@@ -333,7 +333,7 @@ public final class Bucket implements StateMachine {
    */
   public void close() {
     closed = true;
-    leadership.close();
+    role.close();
     hotLog.close();
     rows.close();
     stateStore.close();
@@ -429,12 +429,12 @@ public final class Bucket implements StateMachine {
 
   @Override
   public void onLeadershipLost() {
-    leadership.stopLeading();
+    role.stopLeading();
   }
 
   @Override
   public void onLeaderChanged(int leaderId) {
-    leadership.onLeaderChanged();
+    role.onLeaderChanged();
   }
 
   @Override
@@ -552,7 +552,7 @@ public final class Bucket implements StateMachine {
   }
 
   @Nullable BucketLeader findLeader() {
-    return leadership.findLeader();
+    return role.findLeader();
   }
 
   /**
@@ -560,11 +560,11 @@ public final class Bucket implements StateMachine {
    * since the table may be dropped or altered meanwhile. Requires {@link #isElecting}.
    */
   public void runAfterElection(Runnable request) {
-    leadership.runAfterElection(request);
+    role.runAfterElection(request);
   }
 
   public boolean isElecting() {
-    return leadership.isElecting();
+    return role.isElecting();
   }
 
   private boolean isServing() {
@@ -572,7 +572,7 @@ public final class Bucket implements StateMachine {
   }
 
   private void startLeading() {
-    leadership.startLeading(state, EpochStarter.getRequiredNumber(replica, table));
+    role.startLeading(state, EpochStarter.getRequiredNumber(replica, table));
   }
 
   private void proposeMissingDropRecord() {
@@ -602,7 +602,7 @@ public final class Bucket implements StateMachine {
       rows.clear();
     }
     rows.getIndex().markStateChanged();
-    if (leadership.isStartingEpoch()) {
+    if (role.isStartingEpoch()) {
       startLeading();
     }
   }

@@ -97,7 +97,7 @@ class WideTableScenarioTest {
 
     Bucket bucket = cluster.getNode(1).listBuckets().getFirst();
     Object evaluator =
-        FieldSupport.EXTRACTION.fieldValue("leadership.leader.evaluator", Object.class, bucket);
+        FieldSupport.EXTRACTION.fieldValue("role.leader.evaluator", Object.class, bucket);
     assertThat(RetainedArrays.countBytes(evaluator)).isLessThan(1000);
   }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's role. An elected replica first starts the epoch that its log may lack, and then gets
  * a {@link BucketLeader}. Requests that arrive during an election wait for its end.
  */
-final class Leadership {
+final class BucketRole {
   /** The bucket whose role this is. */
   interface Listener {
     BucketLeader createLeader();
@@ -29,7 +29,7 @@ final class Leadership {
   private long earlierIneffectiveWriteCount;
   private boolean hasKnownLeader;
 
-  Leadership(BucketContext context, Replica replica, Changelog changelog, Listener listener) {
+  BucketRole(BucketContext context, Replica replica, Changelog changelog, Listener listener) {
     this.context = context;
     this.replica = replica;
     this.changelog = changelog;
