@@ -261,7 +261,7 @@ public final class Settings {
           "balance.leader-ramp",
           ofDuration("0"),
           "50s",
-          "The further time over which a restarted node regains its buckets under load, a few at first, while it compiles its code.");
+          "The further time over which a restarted node regains its buckets under load, a few at first, while it compiles its code. A node that leads no fewer buckets than the current leader waits for all of it.");
 
   public static final Setting<Duration> SLOW_NODE_DELAY =
       define(
