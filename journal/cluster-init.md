@@ -26,6 +26,9 @@ so no further evidence could end them.
 | All seeds are wiped, with `cluster.id` | They ask the members in `members/CLUSTER_ID`, and wait. `cluster init` refuses. | `EmptySeedsTest` |
 | A wiped seed without `cluster.id` | It joins nothing, and logs the id that the other seeds have. `cluster init` refuses, because they have data. | `ClusterInitTest` |
 
+A run of two concurrent commands on real processes found one fault. The loser saw the id that the first seed was still storing, took it for that seed's setting, and advised
+removing the setting. A node now reports only its configured id.
+
 One case stays with the operator: `cluster init` on seeds that were all wiped and have no `cluster.id` creates a second cluster beside surviving members. That is the documented
 restore, and the two clusters have different ids, so their nodes refuse each other.
 

@@ -27,7 +27,7 @@ public final class NodeRpcs {
    *
    * @param node with id {@link NodeInfo#NO_NODE} if the node has not joined and asks for no id
    * @param clusterId null until the node has joined
-   * @param expectedClusterId the cluster for which a node without metadata waits, if any
+   * @param configuredClusterId its setting {@code cluster.id}
    * @param delta the metadata after the caller's version, if there is any, and the node's is
    *     complete
    * @param metadataVersion 0 until the node has joined
@@ -38,7 +38,7 @@ public final class NodeRpcs {
       NodeInfo node,
       List<Address> seeds,
       @Nullable UUID clusterId,
-      @Nullable UUID expectedClusterId,
+      @Nullable UUID configuredClusterId,
       byte @Nullable [] delta,
       List<Integer> lostNodeIds,
       long metadataVersion,
@@ -48,7 +48,7 @@ public final class NodeRpcs {
           node,
           seeds,
           clusterId,
-          expectedClusterId,
+          configuredClusterId,
           newDelta,
           lostNodeIds,
           metadataVersion,

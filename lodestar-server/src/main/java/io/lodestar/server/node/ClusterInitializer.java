@@ -157,11 +157,11 @@ public final class ClusterInitializer {
           "%s already belongs to a cluster. Nodes with empty data directories join it with cluster.id=%s"
               .formatted(address, seed.clusterId()));
     }
-    if (seed.expectedClusterId() != null && !seed.expectedClusterId().equals(clusterId)) {
+    if (seed.configuredClusterId() != null && !seed.configuredClusterId().equals(clusterId)) {
       throw new RpcException(
           RpcError.FAILED_PRECONDITION,
           "%s has cluster.id=%s, and waits for that cluster. To create a new one, restart all seeds without that setting"
-              .formatted(address, seed.expectedClusterId()));
+              .formatted(address, seed.configuredClusterId()));
     }
   }
 

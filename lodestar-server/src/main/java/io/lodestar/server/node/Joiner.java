@@ -112,14 +112,12 @@ final class Joiner {
     return result;
   }
 
-  /** Returns the only cluster that the node may join, or null if it waits for an initialization. */
-  @Nullable UUID getExpectedClusterId() {
-    return expectedClusterId;
-  }
-
   /** Lets a seed join the cluster that the first seed has just created. */
   void expectCluster(UUID clusterId) {
-    if (expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
+    // An earlier invitation does not bind the node, since that initialization may have failed.
+    boolean isBound =
+        identity != null || result.isDone() || config.get(Settings.CLUSTER_ID).isPresent();
+    if (isBound && !clusterId.equals(expectedClusterId)) {
       throw new RpcException(
           RpcError.FAILED_PRECONDITION,
           "seed %s waits for cluster %s".formatted(candidate.address(), expectedClusterId));

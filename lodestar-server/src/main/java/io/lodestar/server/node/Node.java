@@ -368,7 +368,7 @@ public final class Node {
         self,
         config.get(Settings.SEEDS),
         clusterId,
-        joiner == null ? null : joiner.getExpectedClusterId(),
+        config.get(Settings.CLUSTER_ID).orElse(null),
         cache == null ? null : cache.getDelta(request.knownVersion(), request.nodeId()),
         cache == null ? List.of() : cache.listUnrecordedLostNodes(),
         cache == null ? 0 : cache.getMetadata().version(),

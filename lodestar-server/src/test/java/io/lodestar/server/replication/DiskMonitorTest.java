@@ -54,6 +54,7 @@ class DiskMonitorTest {
   void oneSpikeAndALaterOutlierAreNoSlowDisk() {
     for (int outlierTick = 1; outlierTick < 2 * STALL_TICKS; outlierTick++) {
       var monitor = new DiskMonitor(wal, STALL_TICKS);
+      runTick(monitor, 1);
       runTick(monitor, 400);
       for (int tick = 1; tick <= outlierTick; tick++) {
         runTick(monitor, tick == outlierTick ? 8 : 1);

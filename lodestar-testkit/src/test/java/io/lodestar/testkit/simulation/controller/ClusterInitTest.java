@@ -104,9 +104,11 @@ class ClusterInitTest {
   @MethodSource("listRandomSeeds")
   void exactlyOneOfTwoConcurrentInitsSucceeds(int randomSeed) {
     startEmptySeeds(randomSeed, 3);
+    var firstCall = cluster.initializeCluster(cluster.getNode(1 + randomSeed % 3), FIRST_ID);
+    simulation.runFor(Duration.ofNanos(200_000L * randomSeed));
     var calls =
         List.of(
-            cluster.initializeCluster(cluster.getNode(1 + randomSeed % 3), FIRST_ID),
+            firstCall,
             cluster.initializeCluster(cluster.getNode(1 + randomSeed / 3 % 3), SECOND_ID));
     simulation.runFor(Duration.ofSeconds(30));
 
@@ -116,6 +118,8 @@ class ClusterInitTest {
             .map(CompletableFuture::resultNow)
             .toList();
     assertThat(createdIds).hasSize(1);
+    assertThat(calls.get(createdIds.contains(FIRST_ID) ? 1 : 0).exceptionNow())
+        .hasMessageFindingMatch("already belongs to a cluster|another initialization");
     assertClusterServes(createdIds.getFirst());
   }
 
