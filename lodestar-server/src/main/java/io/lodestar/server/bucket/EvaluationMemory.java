@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  * because a write of a few bytes can change a row of 1 MiB.
  */
 public final class EvaluationMemory {
+  /** Enough to keep a device busy. More would only wait, while their writes cannot expire. */
+  static final int MAX_PENDING_READ_COUNT = 512;
+
   private final EventLoop loop;
   private final MemoryAccount changes;
   private final MemoryAccount loadedRows;
   private final LinkedHashSet<BucketLeader> waitingLeaders = new LinkedHashSet<>();
   private boolean isResumeScheduled;
+  private int pendingReadCount;
 
   /** The one loader that may exceed the limit, so that a batch with many large rows completes. */
   private @Nullable RowLoader overflowOwner;
@@ -47,6 +51,15 @@ public final class EvaluationMemory {
       isResumeScheduled = true;
       loop.execute(this::resumeLeaders);
     }
+  }
+
+  /** Counts the reads of normal priority that have started or, if negative, ended. */
+  void addPendingReads(int count) {
+    pendingReadCount += count;
+  }
+
+  boolean hasManyPendingReads() {
+    return pendingReadCount >= MAX_PENDING_READ_COUNT;
   }
 
   MemoryAccount getLoadedRows() {

@@ -22,6 +22,9 @@ final class RowLoader implements RowSource {
   /** Limits the reads that run ahead of evaluation. */
   private static final int MAX_PREFETCH_COUNT = 256;
 
+  /** A bucket gets this many however busy the shard is. Their ends then start its next ones. */
+  static final int MIN_PREFETCH_COUNT = 8;
+
   private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
   private final EvaluationMemory memory;
@@ -115,6 +118,7 @@ final class RowLoader implements RowSource {
   /** Returns whether enough reads are ahead of evaluation. */
   boolean isFull() {
     return pendingKeys.size() >= MAX_PREFETCH_COUNT
+        || (pendingKeys.size() >= MIN_PREFETCH_COUNT && memory.hasManyPendingReads())
         || loadedRows.size() >= 2 * MAX_PREFETCH_COUNT
         || (long) (pendingKeys.size() + loadedRows.size()) * lastValueLength > MAX_PREFETCH_BYTES
         || memory.getLoadedRows().isFull();
@@ -155,6 +159,7 @@ final class RowLoader implements RowSource {
       ByteBuffer keyBuffer, byte[] key, int keyOffset, int keyLength, long hash) {
     boolean isPrefetch = isPrefetching;
     boolean yields = isLowPriority;
+    memory.addPendingReads(yields ? 0 : 1);
     rows.getIndex()
         .read(
             key,
@@ -182,7 +187,7 @@ final class RowLoader implements RowSource {
                   memory.getLoadedRows().acquire(image.valueLength);
                   releaseRow(loadedRows.put(keyBuffer, image));
                 }
-                finishRead(keyBuffer);
+                finishRead(keyBuffer, yields);
                 if (memory.getLoadedRows().isFull()
                     && loadedRows.containsKey(keyBuffer)
                     && (isPrefetch || !memory.tryAcquireOverflow(RowLoader.this))) {
@@ -198,12 +203,13 @@ final class RowLoader implements RowSource {
               @Override
               public void onFailure(Throwable cause) {
                 // The index is rebuilt after a failed read, and evaluation resumes then.
-                finishRead(keyBuffer);
+                finishRead(keyBuffer, yields);
               }
             });
   }
 
-  private void finishRead(ByteBuffer keyBuffer) {
+  private void finishRead(ByteBuffer keyBuffer, boolean yields) {
+    memory.addPendingReads(yields ? 0 : -1);
     pendingKeys.remove(keyBuffer);
     if (!closed) {
       onLoaded.run();

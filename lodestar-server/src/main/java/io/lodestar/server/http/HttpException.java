@@ -8,7 +8,8 @@ public final class HttpException extends RuntimeException {
   private final int status;
 
   public HttpException(int status, String message) {
-    super(message);
+    // An overload ends most requests with one, and nothing reports its stack trace.
+    super(message, null, /* enableSuppression= */ true, /* writableStackTrace= */ false);
     this.status = status;
   }
 

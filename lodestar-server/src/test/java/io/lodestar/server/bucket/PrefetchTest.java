@@ -27,12 +27,15 @@ import io.lodestar.storage.index.BucketIndex.ReadCallback;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a leader overlaps the index reads of its queued writes. */
 class PrefetchTest {
@@ -42,7 +45,12 @@ class PrefetchTest {
   private static final int RUN_LENGTH = 20;
 
   private final ArrayDeque<ReadCallback> pendingReads = new ArrayDeque<>();
-  private final BucketLeader leader = createLeader();
+  private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
+  private final MemoryBudget memory = new MemoryBudget(1 << 30);
+  private final EvaluationMemory evaluationMemory = new EvaluationMemory(loop, memory, 1);
+  private final RequestMetrics writeMetrics = new RequestMetrics();
+  private BucketLeader leader = createLeader();
+  private long deadlineNanos = Long.MAX_VALUE;
 
   /** Before the flush only the key 0 needs a read; afterwards every key does. */
   private boolean isFlushed;
@@ -61,9 +69,44 @@ class PrefetchTest {
     assertThat(pendingReads).hasSize(2 * RUN_LENGTH - 1);
   }
 
+  @Test
+  void expiredWritesReadNothing() {
+    isFlushed = true;
+    deadlineNanos = loop.getNanoTime();
+    submitBatch(0);
+    assertThat(leader.sealEntry()).isFalse();
+
+    assertThat(pendingReads).isEmpty();
+    assertThat(writeMetrics.getExpiredCount()).isEqualTo(RUN_LENGTH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 0", "250, 20"})
+  void writesWhoseRowsWereReadExpireLater(int delayMillis, int expiredCount) {
+    isFlushed = true;
+    deadlineNanos = loop.getNanoTime() + 1;
+    submitBatch(0);
+    loop.advanceTime(Duration.ofMillis(delayMillis));
+    pendingReads.forEach(read -> read.onRow(null));
+    assertThat(leader.sealEntry()).isFalse();
+
+    assertThat(writeMetrics.getExpiredCount()).isEqualTo(expiredCount);
+  }
+
+  @Test
+  void bucketsShareALimitOnPendingReads() {
+    isFlushed = true;
+    for (int bucketIndex = 0; bucketIndex < 4; bucketIndex++) {
+      leader = createLeader();
+      for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
+        submitBatch(batchIndex * RUN_LENGTH);
+      }
+    }
+    assertThat(pendingReads)
+        .hasSize(EvaluationMemory.MAX_PENDING_READ_COUNT + 2 * RowLoader.MIN_PREFETCH_COUNT);
+  }
+
   private BucketLeader createLeader() {
-    var loop = new ManualEventLoop(new SplittableRandom(1));
-    var memory = new MemoryBudget(1 << 30);
     var context =
         new BucketContext(
             loop,
@@ -73,11 +116,11 @@ class PrefetchTest {
             createStub(ChangelogListener.class),
             createStub(IndexRecovery.class),
             createStub(HistoryFence.class),
-            new EvaluationMemory(loop, memory, 1),
+            evaluationMemory,
             () -> SessionLimits.MAX,
             new EvaluationWorkspace(),
             new KeyBudget(memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1), Long.MAX_VALUE),
-            new RequestMetrics(),
+            writeMetrics,
             new RequestMetrics(),
             Long.MAX_VALUE);
     BucketIndex index =
@@ -136,7 +179,7 @@ class PrefetchTest {
             0,
             array.length,
             /* arrivalNanos= */ 0,
-            Long.MAX_VALUE));
+            deadlineNanos));
   }
 
   private static <T> T createStub(Class<T> type) {

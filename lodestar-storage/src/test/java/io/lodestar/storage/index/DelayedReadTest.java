@@ -9,10 +9,12 @@ import io.lodestar.storage.index.runs.RunEngine;
 import io.lodestar.storage.wal.SteppedEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +48,52 @@ final class DelayedReadTest {
     readEnvironment.runUntilIdle();
 
     assertThat(bucket.pendingReadCount).isZero();
+  }
+
+  @Test
+  void readThatExpiresInTheQueueIsSkipped() throws IOException {
+    var bucket = new ModelBucket(1, openIndex());
+    var key = new RowKey(-1, 0);
+    bucket.putRow(key, 100);
+    evictRows(bucket);
+    var callback = new ExpiringCallback();
+    byte[] encodedKey = key.encode();
+    bucket.index.read(
+        encodedKey,
+        0,
+        encodedKey.length,
+        key.hashBucketKey(),
+        BucketIndex.ReadPurpose.LOOKUP,
+        callback);
+
+    callback.hasDeadlinePassed = true;
+    readEnvironment.runUntilIdle();
+    assertThat(callback.outcomes).containsExactly("expired");
+  }
+
+  private static final class ExpiringCallback implements BucketIndex.ReadCallback {
+    final List<String> outcomes = new ArrayList<>();
+    boolean hasDeadlinePassed;
+
+    @Override
+    public void onRow(IndexRow row) {
+      outcomes.add("row");
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      outcomes.add(cause.toString());
+    }
+
+    @Override
+    public boolean isExpired() {
+      return hasDeadlinePassed;
+    }
+
+    @Override
+    public void onExpired() {
+      outcomes.add("expired");
+    }
   }
 
   private ShardIndex openIndex() throws IOException {

@@ -34,16 +34,7 @@ class OverloadScenarioTest {
 
   @Test
   void burstKeepsItsThroughputFailsDefinitelyAndEndsWithinTheTimeout() {
-    scenario.stopLoad();
-    for (int item = 1; item <= ROW_COUNT; item++) {
-      scenario.await(
-          scenario.client.write(
-              new Operation(Kind.UPSERT, createKey(item), 0, "x".repeat(ROW_BYTES))));
-    }
-    List<RecordingClient> clients =
-        Stream.generate(() -> scenario.workload.addClient(Duration.ofSeconds(2))).limit(4).toList();
-    scenario.cluster.getNodes().forEach(node -> node.getHost().setLinkRate(8 << 20));
-
+    List<RecordingClient> clients = prepareOverload();
     long startNanos = scenario.simulation.getNanoTime();
     var control = submitWrites(List.of(scenario.client), 500, 1);
     control.forEach(scenario::await);
@@ -63,6 +54,21 @@ class OverloadScenarioTest {
     assertThat(countOutcomes(burst, Outcome.UNKNOWN) + countOutcomes(recovery, Outcome.UNKNOWN))
         .isLessThan(countOutcomes(burst, Outcome.REFUSED) / 100);
     assertThat(countOutcomes(normal, Outcome.APPLIED)).isEqualTo(normal.size());
+    scenario.cluster.getNodes().forEach(node -> node.getHost().setLinkRate(Long.MAX_VALUE));
+    scenario.verify();
+  }
+
+  @Test
+  void shortTimeoutBehindLongOnesFailsDefinitelyAndInTime() {
+    List<RecordingClient> clients = prepareOverload();
+    var backlog = submitWrites(List.of(scenario.client), 1500, 1);
+    scenario.runMillis(1500);
+    var writes = submitWrites(clients, 1, 20);
+    scenario.runMillis(2000);
+
+    assertThat(countOutcomes(writes, Outcome.REFUSED)).isEqualTo(writes.size());
+    backlog.forEach(scenario::await);
+    assertThat(countOutcomes(backlog, Outcome.APPLIED)).isEqualTo(backlog.size());
     scenario.cluster.getNodes().forEach(node -> node.getHost().setLinkRate(Long.MAX_VALUE));
     scenario.verify();
   }
@@ -93,6 +99,20 @@ class OverloadScenarioTest {
     assertThat(countOutcomes(List.of(write), Outcome.APPLIED)).isOne();
     assertThat(lookup.getNow(Optional.empty())).isPresent();
     assertThat(countOutcomes(stalled, Outcome.APPLIED)).isZero();
+  }
+
+  /** Writes the rows, slows the links, and returns clients with a timeout of 2 s. */
+  private List<RecordingClient> prepareOverload() {
+    scenario.stopLoad();
+    for (int item = 1; item <= ROW_COUNT; item++) {
+      scenario.await(
+          scenario.client.write(
+              new Operation(Kind.UPSERT, createKey(item), 0, "x".repeat(ROW_BYTES))));
+    }
+    List<RecordingClient> clients =
+        Stream.generate(() -> scenario.workload.addClient(Duration.ofSeconds(2))).limit(4).toList();
+    scenario.cluster.getNodes().forEach(node -> node.getHost().setLinkRate(8 << 20));
+    return clients;
   }
 
   /** Empties a write frame that starts with a request batch for {@code groupId}. */
