@@ -16,7 +16,6 @@ import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.restore.RestoreStep;
 import io.lodestar.server.concurrent.Futures;
 import java.net.ConnectException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,7 +50,7 @@ final class TaskDispatcher {
       MaintenanceTask task, CompletableFuture<MaintenanceTask.Result> result, int failureCount) {}
 
   private final LeaderContext context;
-  private final ArrayDeque<Job> queue = new ArrayDeque<>();
+  private final TaskQueue<Job> queue = new TaskQueue<>();
   private final SortedMap<Integer, Job> jobsByNode = new TreeMap<>();
 
   /** The nodes that refused or failed a task since the last poll. */
@@ -89,7 +88,7 @@ final class TaskDispatcher {
         .thenCompose(
             _ -> {
               var result = new CompletableFuture<MaintenanceTask.Result>();
-              queue.add(new Job(task, result, 0));
+              queue.add(task, new Job(task, result, 0));
               context.getLoop().execute(this::assignJobs);
               return result;
             });
