@@ -12,6 +12,21 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerContext;
+import io.lodestar.server.history.commit.ControllerHandover;
+import io.lodestar.server.history.commit.LeaderContext;
+import io.lodestar.server.history.commit.TablePublisher;
+import io.lodestar.server.history.commit.TaskDispatcher;
+import io.lodestar.server.history.commit.TaskWorker;
+import io.lodestar.server.history.commit.TieringRpcs;
+import io.lodestar.server.history.maintenance.CollectionCycle;
+import io.lodestar.server.history.maintenance.TableMaintenance;
+import io.lodestar.server.history.restore.DropRetention;
+import io.lodestar.server.history.restore.RestorableTables;
+import io.lodestar.server.history.restore.RestorePins;
+import io.lodestar.server.history.restore.TablePurger;
+import io.lodestar.server.history.restore.TableRestorer;
+import io.lodestar.server.history.restore.TieringAwaiter;
+import io.lodestar.server.history.state.HistoryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +118,7 @@ final class HistoryLeader {
     return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
-  CompletableFuture<Empty> offerBases(TableMaintenance.OfferBases offer) {
+  CompletableFuture<Empty> offerBases(TaskWorker.OfferBases offer) {
     TableMetadata table = context.findTable(offer.tableUuid());
     return table == null
         ? CompletableFuture.completedFuture(Empty.INSTANCE)

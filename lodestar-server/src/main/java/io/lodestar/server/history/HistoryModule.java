@@ -18,6 +18,15 @@ import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
+import io.lodestar.server.history.commit.TablePublisher;
+import io.lodestar.server.history.commit.TaskWorker;
+import io.lodestar.server.history.commit.TieringRpcs;
+import io.lodestar.server.history.repair.BaseRepairer;
+import io.lodestar.server.history.repair.ChangelogRepairer;
+import io.lodestar.server.history.repair.MetadataRepairer;
+import io.lodestar.server.history.state.HistoryCommand;
+import io.lodestar.server.history.state.HistoryState;
+import io.lodestar.server.history.store.StoreMonitor;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,10 +59,10 @@ final class HistoryModule implements ControllerModule {
   public void start(ControllerContext context) {
     controller = context;
     context.registerLeaderRpc(
-        GenerationAdvancer.GET_GENERATION,
+        StoreMonitor.GET_GENERATION,
         (_, _) ->
             CompletableFuture.completedFuture(
-                new GenerationAdvancer.CurrentGeneration(state.findGeneration())));
+                new StoreMonitor.CurrentGeneration(state.findGeneration())));
     context.registerLeaderRpc(
         BaseRepairer.REPORT_BASES,
         (report, _) ->
@@ -66,8 +75,7 @@ final class HistoryModule implements ControllerModule {
             getLeader()
                 .addDamageReport(
                     report.tableUuid(), table -> table.getMetadataRepairer().addReport()));
-    context.registerLeaderRpc(
-        TableMaintenance.OFFER_BASES, (offer, _) -> getLeader().offerBases(offer));
+    context.registerLeaderRpc(TaskWorker.OFFER_BASES, (offer, _) -> getLeader().offerBases(offer));
     context.registerLeaderRpc(
         ChangelogRepairer.REPORT_FILE,
         (report, _) ->

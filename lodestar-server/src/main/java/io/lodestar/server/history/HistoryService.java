@@ -14,6 +14,15 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerModule;
+import io.lodestar.server.history.commit.CommitWorker;
+import io.lodestar.server.history.commit.MaintenanceTotals;
+import io.lodestar.server.history.commit.NodeHistory;
+import io.lodestar.server.history.commit.OverflowExecutor;
+import io.lodestar.server.history.commit.TaskWorker;
+import io.lodestar.server.history.repair.DamageReporter;
+import io.lodestar.server.history.store.GenerationVoter;
+import io.lodestar.server.history.store.StoreMonitor;
+import io.lodestar.server.history.store.StoreProbe;
 import io.lodestar.storage.disk.FileDeleter;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * A node's access to cold history: it answers plan calls, runs maintenance tasks, and provides the
  * controller's history module. Create it on the control loop.
  */
-public final class HistoryService {
+public final class HistoryService implements NodeHistory {
   private static final int READ_THREAD_COUNT = 8;
   private static final int OFFER_THREAD_COUNT = 2;
   private static final int COMMIT_THREAD_COUNT = 4;
@@ -98,8 +107,7 @@ public final class HistoryService {
             });
     node.rpcServer()
         .register(
-            ControllerHandover.PROBE_STORE,
-            (request, _) -> storeProbe.checkUsableByController(request));
+            StoreProbe.PROBE_STORE, (request, _) -> storeProbe.checkUsableByController(request));
     var commitWorker = new CommitWorker(this);
     node.rpcServer()
         .register(CommitWorker.WRITE_COMMIT, (request, _) -> commitWorker.writeCommit(request));
@@ -131,7 +139,7 @@ public final class HistoryService {
     return module;
   }
 
-  /** Returns the blocking reader, for any thread but an event loop. */
+  @Override
   public HistoryReader getReader() {
     return reader;
   }
@@ -141,11 +149,12 @@ public final class HistoryService {
     return worker.getTotals();
   }
 
-  /** Makes this node's store count as down while it lacks the controller's {@code generation}. */
+  @Override
   public void requireGeneration(@Nullable StoreGeneration generation) {
     reader.getStore().getBlobStore().getGenerations().requireGeneration(generation);
   }
 
+  @Override
   public StoreProbe getStoreProbe() {
     return storeProbe;
   }
@@ -154,19 +163,17 @@ public final class HistoryService {
     return storeMonitor;
   }
 
+  @Override
   public HistoryOptions getOptions() {
     return options;
   }
 
-  /** Returns the time between commits, and between a node's looks for new markers. */
+  @Override
   public long getTickNanos() {
     return tickNanos;
   }
 
-  /**
-   * Runs a short read of the blob store. Call it on the control loop, where the result completes. A
-   * failure of the store becomes {@link RpcError#UNAVAILABLE}.
-   */
+  @Override
   public <R> CompletableFuture<R> readBlobStore(Callable<R> read) {
     if (activeReadCount >= MAX_ACTIVE_READ_COUNT) {
       return CompletableFuture.failedFuture(
@@ -191,26 +198,28 @@ public final class HistoryService {
     module.onLeadershipLost();
   }
 
-  /** Returns the store at the node's {@code blob.location}, which may not be the cluster's. */
-  BlobStore getUncheckedBlobStore() {
+  @Override
+  public BlobStore getUncheckedBlobStore() {
     return uncheckedBlobs;
   }
 
-  NodeContext getNode() {
+  @Override
+  public NodeContext getNode() {
     return node;
   }
 
-  /** Runs the one request per offered file, which must not queue behind commits or plans. */
-  Executor getOfferExecutor() {
+  @Override
+  public Executor getOfferExecutor() {
     return offerExecutor;
   }
 
-  /** Runs the steps of commits that take a few requests and little CPU time. */
-  Executor getSmallTaskExecutor() {
+  @Override
+  public Executor getSmallTaskExecutor() {
     return smallTaskExecutor;
   }
 
-  Executor getCommitExecutor() {
+  @Override
+  public Executor getCommitExecutor() {
     return commitExecutor;
   }
 

@@ -14,7 +14,7 @@ import io.lodestar.core.trace.RequestStage;
 import io.lodestar.history.blob.RequestCount;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
-import io.lodestar.server.history.MaintenanceTotals;
+import io.lodestar.server.history.commit.MaintenanceTotals;
 import io.lodestar.server.monitoring.ShardSample.BucketSample;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;

@@ -19,7 +19,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeRpcs.Description;
-import io.lodestar.server.history.MemberRegistry;
+import io.lodestar.server.history.store.MemberRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

@@ -22,7 +22,7 @@ import io.lodestar.server.controller.LeaderClient;
 import io.lodestar.server.controller.MetadataCodec;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeRpcs.Description;
-import io.lodestar.server.history.MemberRegistry;
+import io.lodestar.server.history.store.MemberRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -10,7 +10,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
-import io.lodestar.server.history.MemberRegistry;
+import io.lodestar.server.history.store.MemberRegistry;
 import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.shard.Shard;
 import java.util.ArrayList;

@@ -29,7 +29,7 @@ import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.LeaderClient;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.history.HistoryService;
-import io.lodestar.server.history.MemberRegistry;
+import io.lodestar.server.history.store.MemberRegistry;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.shard.Shard;
 import java.io.Closeable;

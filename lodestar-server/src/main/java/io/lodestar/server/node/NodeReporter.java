@@ -10,7 +10,7 @@ import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.controller.ServiceReport;
 import io.lodestar.server.controller.ServiceReport.Condition;
-import io.lodestar.server.history.StoreMonitor;
+import io.lodestar.server.history.store.StoreMonitor;
 import io.lodestar.server.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
-import io.lodestar.server.history.RangeRewriter;
+import io.lodestar.server.history.commit.RangeRewriter;
 import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;

@@ -12,7 +12,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
-import io.lodestar.server.history.MemberRegistry;
+import io.lodestar.server.history.store.MemberRegistry;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

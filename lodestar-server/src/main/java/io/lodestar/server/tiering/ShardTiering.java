@@ -9,7 +9,7 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.HistoryGuard;
 import io.lodestar.server.context.ControllerClient;
-import io.lodestar.server.history.TieringRpcs;
+import io.lodestar.server.history.commit.TieringRpcs;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.tiering.TieringDelegator.Delegation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

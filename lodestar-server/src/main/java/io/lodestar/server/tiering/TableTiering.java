@@ -12,7 +12,7 @@ import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.history.HistoryService;
-import io.lodestar.server.history.TieringRpcs;
+import io.lodestar.server.history.commit.TieringRpcs;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -8,7 +8,7 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
-import io.lodestar.server.history.StoreProbe;
+import io.lodestar.server.history.store.StoreProbe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -10,7 +10,7 @@ import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.history.HistoryService;
-import io.lodestar.server.history.StoreProbe;
+import io.lodestar.server.history.store.StoreProbe;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -1,0 +1,2 @@
+/** The repair of missing and damaged objects. */
+package io.lodestar.server.history.repair;

@@ -1,0 +1,2 @@
+/** Dropped tables, their purges, and restores. */
+package io.lodestar.server.history.restore;

@@ -1,0 +1,25 @@
+package io.lodestar.server.history.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated position of a table's {@code CollectionCycle}.
+ *
+ * @param fence the fence of the current collection, or of the last one if idle
+ * @param head the head that the collection keeps, while it awaits readers
+ * @param startAgeMicros the controller's age when {@code phase} began
+ * @param pinnedHeads the heads that the last collection spared, if idle
+ */
+public record CollectionProgress(
+    Phase phase, long fence, @Nullable String head, long startAgeMicros, List<String> pinnedHeads) {
+  /** The first commit leaves no garbage. */
+  public static final CollectionProgress INITIAL =
+      new CollectionProgress(Phase.IDLE, 1, null, 0, List.of());
+
+  public enum Phase {
+    IDLE,
+    AWAITING_WRITERS,
+    AWAITING_READERS
+  }
+}
