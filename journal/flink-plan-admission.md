@@ -26,9 +26,17 @@ The sink admits updates only through plans in which every retraction finds its r
 
 - A materializer after a union seemed sufficient. That of merged statements [is not](bug-flink-merged-statements-share-upsert-key.md).
 - A compiled plan does not tell the sink its changelog mode, so jobs with only inserts would have needed checkpoints. The mode is in the sink's lineage.
+- Descriptions do not escape a quote in a literal. A filter on `'O''Brien'` could hide a call of `NOW()`, or be refused without one. The parser now ends a literal by what follows the quote.
+- A processing-time window can have no `PROCTIME()` in any description. The sink recognizes it by the missing event-time column.
 - Flink marks a `VALUES` source as unbounded. An aggregate of it would have needed checkpoints, and a join with it delayed deletes by 30 s.
 
 ## What it costs
 
 These jobs were right in 0.3.0, and are refused now: inner lookup enrichments of updates, lower bounds and maxima of metadata, seeded random filters, statement sets with a shared writer,
 and shuffles without aligned checkpoints or with `sink.buffering` = `retractions`. The last of these means that an aggregate's latency is at least its checkpoint interval.
+
+## Evidence
+
+`RandomQueryIT` now draws unions and statement sets. It follows the advice of each refusal, and the query that remains must run and equal its batch result.
+Of seeds 2000 to 2099, 97 passed at first, and none gave a wrong table. The other three were faults of the test, and pass since: state beyond the 5 MiB of in-memory checkpoints,
+`ON CONFLICT` on an empty branch, and [Flink's fault with null timestamps](bug-flink-null-timestamp-fails-planning.md).

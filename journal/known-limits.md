@@ -12,11 +12,11 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | **Wrong answers** | |
 | `sql` casts or prints values wrongly | Partly fixed; [open](bug-sql-casts-values.md) |
 | A node that is cut off shows a dropped table | Fixed for `table list`; otherwise [open](bug-cut-off-node-shows-dropped-table.md) |
-| Rescaling with asynchronous lookups | [Open](bug-async-lookup-reorders-on-rescaling.md) |
-| The sink's buffering levels `none` and `retractions` | [Open](bug-reduced-buffering-keeps-rows.md) |
+| Rescaling with asynchronous lookups | [Refused](bug-async-lookup-reorders-on-rescaling.md) |
+| The sink's buffering levels `none` and `retractions` | [Refused](bug-reduced-buffering-keeps-rows.md) |
 | Aggregates that start without a snapshot | [Fixed](bug-aggregate-retracts-unseen-rows.md) |
 | Filters on metadata columns | [Fixed](bug-metadata-filter-loses-retractions.md) |
-| A new Flink job keeps the output of an earlier one | Breaks no promise: `INSERT INTO` keeps a table's rows |
+| A new Flink job keeps the output of an earlier one | [Refused](flink-saved-state.md) |
 | A repetition's result after a lost majority | [Open](bug-repetition-gets-other-result-after-loss.md) |
 | A majority of wrong clocks | [Open](bug-wrong-clocks-shift-reads-by-time.md) |
 | Leases with a stopped clock | [Fixed](bug-lease-with-stopped-clock.md) |

@@ -82,6 +82,7 @@ class PlanAdmissionIT {
         "SELECT id, sku FROM %s WHERE sku NOT IN (SELECT id FROM products)",
         "SELECT id, sku FROM %s ORDER BY sku LIMIT 3",
         "SELECT DISTINCT sku, sku FROM %s",
+        "SELECT id, sku FROM %s WHERE CAST(sku AS STRING) || 'x' <> 'O''Brien' AND CAST(id AS STRING) || 'y' <> 'a''), (b' AND CAST(sku AS STRING) || 'z' <> 'c'",
         "SELECT sku, SUM(id) FROM %s GROUP BY sku, TUMBLE(ts, INTERVAL '1' HOUR)",
         "SELECT sku, SUM(id) FROM TABLE(HOP(TABLE %s, DESCRIPTOR(ts), INTERVAL '1' HOUR, INTERVAL '2' HOUR)) GROUP BY sku, window_start, window_end"
       })
@@ -111,6 +112,7 @@ class PlanAdmissionIT {
       strings = {
         "SELECT id, sku FROM orders WHERE nondeterministic(sku) > 1",
         "SELECT nondeterministic(id), sku FROM orders",
+        "SELECT id, sku FROM orders WHERE CAST(sku AS STRING) || 'x' IN ('O''Brien', CAST(NOW() AS STRING), 'D''Arcy')",
         "SELECT sku, SUM(id) FROM TABLE(TUMBLE((SELECT *, PROCTIME() now FROM orders), DESCRIPTOR(now), INTERVAL '1' HOUR)) GROUP BY sku, window_start, window_end",
         "SELECT sku, SUM(id) FROM (SELECT *, PROCTIME() now FROM orders) GROUP BY sku, TUMBLE(now, INTERVAL '1' HOUR)",
         "SELECT sku, total FROM (SELECT sku, SUM(id) total FROM events GROUP BY sku) WHERE total > UNIX_TIMESTAMP()",

@@ -15,8 +15,14 @@ import org.apache.flink.api.dag.Transformation;
  * @param kind empty if the description has another form
  * @param attributes without the contents of their string literals; empty if they have another form
  */
-public record OperatorDescription(String kind, Map<String, String> attributes) {
-  private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*'");
+public record OperatorDescription(String text, String kind, Map<String, String> attributes) {
+  /**
+   * The planner does not escape a quote in a literal, so only what follows a quote shows its end.
+   */
+  private static final Pattern STRING_LITERAL =
+      Pattern.compile(
+          "'(?!w\\$).*?'(?=[),:\\]}]|\\.\\.| (?:[=<>]|(?:AS|AND|OR|IS) ))", Pattern.DOTALL);
+
   private static final Pattern OPERATOR =
       Pattern.compile("(?:\\[\\d+]:)?(\\w+)\\((.*)\\)", Pattern.DOTALL);
   private static final Pattern ATTRIBUTE = Pattern.compile("(\\w+)=\\[(.*)]", Pattern.DOTALL);
@@ -25,21 +31,25 @@ public record OperatorDescription(String kind, Map<String, String> attributes) {
   public static OperatorDescription parse(String text) {
     Matcher operator = OPERATOR.matcher(STRING_LITERAL.matcher(text).replaceAll("''"));
     if (!operator.matches()) {
-      return new OperatorDescription("", Map.of());
+      return new OperatorDescription(text, "", Map.of());
     }
     Map<String, String> attributes = new HashMap<>();
     for (String item : splitOutsideBrackets(operator.group(2), ", ")) {
       Matcher attribute = ATTRIBUTE.matcher(item);
       if (!attribute.matches()) {
-        return new OperatorDescription(operator.group(1), Map.of());
+        return new OperatorDescription(text, operator.group(1), Map.of());
       }
       attributes.put(attribute.group(1), attribute.group(2));
     }
-    return new OperatorDescription(operator.group(1), attributes);
+    return new OperatorDescription(text, operator.group(1), attributes);
   }
 
   public static OperatorDescription of(Transformation<?> node) {
     return parse(String.valueOf(node.getDescription()));
+  }
+
+  public List<String> listStringLiterals() {
+    return STRING_LITERAL.matcher(text).results().map(match -> match.group()).toList();
   }
 
   /** Returns the values of all attributes. */

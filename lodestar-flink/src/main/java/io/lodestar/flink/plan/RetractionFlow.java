@@ -50,10 +50,15 @@ public record RetractionFlow(TrackedColumns volatileColumns, boolean followsLook
       OperatorDescription operator, String operatorName, Predicate<String> hasVolatileCall) {
     Predicate<String> isVolatile = hasVolatileCall.or(volatileColumns::isReferencedBy);
     String kind = operator.kind();
+    if (operator.attributes().isEmpty() && !kind.isEmpty()) {
+      // An unusual literal or name hides which expression has the value.
+      checkStable(
+          !isVolatile.test(operator.text()) || !kind.matches("\\w*(Calc|Correlate|Join|Aggregate)"),
+          operatorName);
+    }
     if (kind.endsWith("Calc")) {
       checkStable(
-          !operator.attributes().isEmpty() && !isVolatile.test(operator.getAttribute("where")),
-          "the filter of " + operatorName);
+          !isVolatile.test(operator.getAttribute("where")), "the filter of " + operatorName);
       List<String> expressions = operator.getExpressions();
       return new RetractionFlow(
           TrackedColumns.of(

@@ -21,7 +21,7 @@ public record TrackedColumns(List<String> names, Set<Integer> indexes) {
   }
 
   /** Returns a regular expression that matches a reference to a tracked column. */
-  public String toRegex() {
+  private String toRegex() {
     return indexes.isEmpty()
         ? "(?!)"
         : indexes.stream()

@@ -25,8 +25,6 @@ final class PlanFingerprint {
           "^\\[\\d+]:|(?<=\\$cor)\\d+|\\$\\d+(?=\\*)|, hints=\\[.*|, (project|metadata|idletimeout|watermarkEmitStrategy|async|retry)=\\[[^]]*]",
           Pattern.DOTALL);
 
-  private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*'");
-
   private final Map<Integer, Long> hashesById = new HashMap<>();
 
   private PlanFingerprint() {}
@@ -51,10 +49,7 @@ final class PlanFingerprint {
       Arrays.stream(writtenFields)
           .forEach(field -> hasher.putString(expressions.get(field) + ",", UTF_8));
       hasher.putString(operator.getAttribute("where"), UTF_8);
-      STRING_LITERAL
-          .matcher(node.getDescription())
-          .results()
-          .forEach(literal -> hasher.putString(literal.group(), UTF_8));
+      hasher.putString(operator.listStringLiterals().toString(), UTF_8);
       node = node.getInputs().get(0);
     } else {
       hasher.putString(UpstreamGraph.getColumnNames(node).toString(), UTF_8);
