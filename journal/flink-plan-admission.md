@@ -40,3 +40,7 @@ and shuffles without aligned checkpoints or with `sink.buffering` = `retractions
 `RandomQueryIT` now draws unions and statement sets. It follows the advice of each refusal, and the query that remains must run and equal its batch result.
 Of seeds 2000 to 2099, 97 passed at first, and none gave a wrong table. The other three were faults of the test, and pass since: state beyond the 5 MiB of in-memory checkpoints,
 `ON CONFLICT` on an empty branch, and [Flink's fault with null timestamps](bug-flink-null-timestamp-fails-planning.md).
+48 of the 97 had at least one refusal, 47 a union, and 45 a statement set.
+
+On separate processes, 14 queries in one statement set equalled SQLite's results after 30,260 writes, three killed and two paused nodes, and five rescalings.
+Of eleven earlier reproductions on such processes, nine pass, and two are now refused: an inner lookup join of updates, and a job without progress markers or checkpoints.
