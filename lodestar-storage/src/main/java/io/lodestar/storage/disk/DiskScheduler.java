@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A device serves requests in order, so a foreground request waits for what was submitted before
  * it. Background work therefore comes in small requests, which take turns. While a foreground class
  * is active, each background queue gets its share of the time; otherwise it runs at full speed.
+ * While WAL syncs are {@linkplain SyncCongestion queueing}, it nearly stops.
  *
  * <p>A queue's <em>backlog</em>, from 0 to 1, raises its shares and its threads' CPU weight. At 1
  * it never waits. See journal/disk-scheduler.md.
@@ -37,8 +38,14 @@ public final class DiskScheduler {
   /** A foreground class counts as active for this long after its last request. */
   private static final long ACTIVITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** No queue waits longer, even behind a request that hangs. */
+  /** No queue waits longer for its turn, even behind a request that hangs. */
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The pause between two requests of a queue without a backlog, on a congested device. */
+  private static final long CONGESTED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A backlog can rise during such a pause, and nothing reports that. */
+  private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Blocking I/O of bounded length. */
   public interface Request {
@@ -53,6 +60,7 @@ public final class DiskScheduler {
   private final Disk disk;
   private final EventLoop loop;
   private final FileDeleter deleter;
+  private final SyncCongestion congestion;
   private final Map<IoClass, Activity> activities = new EnumMap<>(IoClass.class);
 
   /** The queues with a running or a waiting request. */
@@ -68,6 +76,7 @@ public final class DiskScheduler {
     for (IoClass ioClass : IoClass.values()) {
       activities.put(ioClass, new Activity(ioClass, loop.getNanoTime() - ACTIVITY_TIMEOUT_NANOS));
     }
+    congestion = new SyncCongestion(loop.getNanoTime());
     deleter = new FileDeleter(disk, this);
   }
 
@@ -85,6 +94,7 @@ public final class DiskScheduler {
     Activity activity = requireNonNull(activities.get(ioClass));
     return task -> {
       activity.pendingCount.incrementAndGet();
+      long submitNanos = ioClass == IoClass.WAL_SYNC ? loop.getNanoTime() : 0;
       threads.execute(
           () -> {
             IS_IN_FOREGROUND_TASK.set(true);
@@ -92,7 +102,11 @@ public final class DiskScheduler {
               task.run();
             } finally {
               IS_IN_FOREGROUND_TASK.set(false);
-              activity.lastEndNanos = loop.getNanoTime();
+              long nowNanos = loop.getNanoTime();
+              if (ioClass == IoClass.WAL_SYNC) {
+                congestion.recordSync(nowNanos - submitNanos, nowNanos);
+              }
+              activity.lastEndNanos = nowNanos;
               activity.pendingCount.decrementAndGet();
             }
           });
@@ -272,6 +286,8 @@ public final class DiskScheduler {
     /** The time that the queue leaves to others, as a multiple of the time that it takes. */
     double idleRatio;
 
+    long congestedPauseNanos;
+
     Queue(IoClass ioClass, DoubleSupplier backlog) {
       checkArgument(!ioClass.isForeground, "ioClass=%s is not a background class", ioClass);
       this.ioClass = ioClass;
@@ -281,6 +297,7 @@ public final class DiskScheduler {
     void updateIdleRatio(int foregroundShares) {
       double slack = 1 - Math.clamp(backlog.getAsDouble(), 0, 1);
       idleRatio = slack * slack * foregroundShares / ioClass.shares;
+      congestedPauseNanos = (long) (slack * slack * CONGESTED_PAUSE_NANOS);
     }
 
     /** Returns the time until the next request is due, which is negative if it is overdue. */
@@ -290,7 +307,15 @@ public final class DiskScheduler {
       }
       long maxDelayNanos = waitStartNanos - nowNanos + MAX_WAIT_NANOS;
       long delayNanos = lastEndNanos - nowNanos + (long) (idleRatio * (double) lastDurationNanos);
-      return hasFreeSlot || idleRatio == 0 ? Math.min(delayNanos, maxDelayNanos) : maxDelayNanos;
+      long turnNanos =
+          hasFreeSlot || idleRatio == 0 ? Math.min(delayNanos, maxDelayNanos) : maxDelayNanos;
+      long pauseNanos =
+          Math.min(
+              congestion.getRemainingNanos(nowNanos),
+              lastEndNanos - nowNanos + congestedPauseNanos);
+      return pauseNanos > 0
+          ? Math.max(turnNanos, Math.min(pauseNanos, BACKLOG_POLL_NANOS))
+          : turnNanos;
     }
 
     void runBlocking(Request request) throws IOException {

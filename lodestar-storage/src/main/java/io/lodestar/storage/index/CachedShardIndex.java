@@ -39,11 +39,11 @@ final class CachedShardIndex implements ShardIndex {
   /** The fraction of the next write buffer that may fill before a flush has made any progress. */
   private static final double UNTHROTTLED_FILL = 0.5;
 
-  /** A flush has no backlog while the next buffer's fill is below this multiple of its progress. */
-  private static final double TARGET_FILL = 0.6;
+  /** A flush has no backlog up to this fraction of the fill at which writes would be throttled. */
+  private static final double TARGET_FILL_RATIO = 0.3;
 
-  /** Its backlog is 1 when the fill is this much above that, which precedes any throttling. */
-  private static final double MAX_EXCESS_FILL = 0.25;
+  /** Its backlog is 1 from this fraction on. Between the two, a slow device can delay it. */
+  private static final double MAX_FILL_RATIO = 0.9;
 
   /** What one commit makes durable. {@code buckets} and {@code updates} are parallel. */
   private record Flush(
@@ -123,7 +123,7 @@ final class CachedShardIndex implements ShardIndex {
     scanGate = memory.openReadGate();
 
     flushStepLength = Math.min(DiskScheduler.REQUEST_LENGTH, memory.getWriteBufferBytes() / 8);
-    cache = new RowCache(memory, scanExecutor, this::flushIfBufferIsFull);
+    cache = new RowCache(memory, scanExecutor, this::onDirtyBytesAdded);
     batch = new AccessBatch(cache);
     engine.setMergeListener(this::onMergeStep);
     // The lock keeps an early report of corruption from seeing the buckets half recovered.
@@ -174,7 +174,7 @@ final class CachedShardIndex implements ShardIndex {
 
   @Override
   public boolean isFull() {
-    double maxFill = isFlushFailing ? 1 : UNTHROTTLED_FILL + (1 - UNTHROTTLED_FILL) * flushProgress;
+    double maxFill = isFlushFailing ? 1 : computeMaxFill();
     return (runningFlush != null
             && cache.getActiveDirtyBytes()
                 >= (long) (maxFill * (double) memory.getWriteBufferBytes()))
@@ -183,11 +183,10 @@ final class CachedShardIndex implements ShardIndex {
 
   @Override
   public boolean isBacklogged() {
-    double maxFill = TARGET_FILL * flushProgress + IoClass.TRANSFER_BACKLOG * MAX_EXCESS_FILL;
+    double fill = (double) cache.getActiveDirtyBytes() / (double) memory.getWriteBufferBytes();
     return (runningFlush != null
             && !isFlushFailing
-            && cache.getActiveDirtyBytes()
-                >= (long) (maxFill * (double) memory.getWriteBufferBytes()))
+            && computeFlushBacklog(fill) >= IoClass.TRANSFER_BACKLOG)
         || Double.isFinite(engine.getAdmissionRatio());
   }
 
@@ -373,7 +372,10 @@ final class CachedShardIndex implements ShardIndex {
     };
   }
 
-  private void flushIfBufferIsFull() {
+  private void onDirtyBytesAdded() {
+    if (runningFlush != null) {
+      recordFlushProgress(runningFlush, flushProgress);
+    }
     if (cache.getActiveDirtyBytes() >= memory.getWriteBufferBytes()
         || batch.getTotalPutBytes() - putBytesAtLastFlush >= memory.getMaxUnflushedPutBytes()) {
       requestFlush();
@@ -467,7 +469,16 @@ final class CachedShardIndex implements ShardIndex {
             (double) (batch.getTotalPutBytes() - putBytesAtLastFlush)
                 / (double) memory.getMaxUnflushedPutBytes());
     boolean isAwaited = isFlushFailing || !flush.callbacks().isEmpty() || !flushCallbacks.isEmpty();
-    flushBacklog = isAwaited ? 1 : (fill - TARGET_FILL * progress) / MAX_EXCESS_FILL;
+    flushBacklog = isAwaited ? 1 : computeFlushBacklog(fill);
+  }
+
+  /** Returns the fill of the next write buffer at which writes wait for the running flush. */
+  private double computeMaxFill() {
+    return UNTHROTTLED_FILL + (1 - UNTHROTTLED_FILL) * flushProgress;
+  }
+
+  private double computeFlushBacklog(double fill) {
+    return (fill / computeMaxFill() - TARGET_FILL_RATIO) / (MAX_FILL_RATIO - TARGET_FILL_RATIO);
   }
 
   private boolean isAwaitingMerges() {

@@ -74,6 +74,26 @@ class DiskSchedulerTest {
   }
 
   @Test
+  void onlyBackloggedWorkContinuesWhileSyncsAreQueueing() {
+    startSyncs();
+    Load flush = startBackgroundLoad(IoClass.FLUSH);
+    simulation.runFor(Duration.ofSeconds(1));
+    SimulatedHost host = simulation.getNetwork().getHost("node");
+
+    host.setIoLatency(Duration.ofMillis(20));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(measureFraction(flush) * MAX_REQUESTS_PER_SECOND).isBetween(0.5, 2.5);
+
+    backlog = 1;
+    assertThat(measureFraction(flush) * MAX_REQUESTS_PER_SECOND).isGreaterThan(40);
+
+    backlog = 0;
+    host.resetIoLatency();
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(measureFraction(flush)).isCloseTo(0.13, withinPercentage(10));
+  }
+
+  @Test
   void queuesWithoutBacklogTakeTurns() {
     startSyncs();
     Load first = startBackgroundLoad(IoClass.FLUSH);
