@@ -89,7 +89,9 @@ class KafkaClientsIT {
 
     List<JsonNode> changes = fixture.listChanges("items");
     for (String name : commands.keySet()) {
-      assertChanges(topic, parseRecords(Files.readString(directory.resolve(name))), changes);
+      // A group repeats records if a stall of the machine moves its coordinator.
+      List<ReceivedRecord> records = parseRecords(Files.readString(directory.resolve(name)));
+      assertChanges(topic, records.stream().distinct().toList(), changes);
     }
   }
 

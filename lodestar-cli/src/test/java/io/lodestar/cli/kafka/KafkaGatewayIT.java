@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Futures;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -35,6 +37,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -238,11 +241,21 @@ class KafkaGatewayIT {
     fixture.client.getAdmin().setTableOptions("wide", Map.of("retention", "2h"));
     try (Admin admin = fixture.newAdmin()) {
       assertThat(admin.listTopics().names().get()).contains("wide", "wide.changes");
-      TopicDescription topic =
-          admin.describeTopics(List.of("wide")).allTopicNames().get().get("wide");
+      Supplier<TopicDescription> describe =
+          () ->
+              Futures.getUnchecked(admin.describeTopics(List.of("wide")).allTopicNames())
+                  .get("wide");
+      Polling.waitUntil(
+          "both gateways lead partitions",
+          TIMEOUT,
+          () ->
+              describe.get().partitions().stream()
+                      .map(TopicPartitionInfo::leader)
+                      .distinct()
+                      .count()
+                  == 2);
+      TopicDescription topic = describe.get();
       assertThat(topic.partitions()).hasSize(48);
-      assertThat(topic.partitions().stream().map(partition -> partition.leader().id()).distinct())
-          .hasSize(2);
       var byId = admin.describeTopics(TopicCollection.ofTopicIds(List.of(topic.topicId())));
       assertThat(byId.allTopicIds().get().get(topic.topicId()).name()).isEqualTo("wide");
       var resource = new ConfigResource(ConfigResource.Type.TOPIC, "wide");
@@ -293,6 +306,25 @@ class KafkaGatewayIT {
         assertThat(response.apiKeys()).isNotEmpty();
       }
     }
+  }
+
+  @Test
+  void localClusterStartsAndStopsItsGateway(@TempDir Path clusterDirectory) {
+    String option = "--dir=" + clusterDirectory;
+    try {
+      String command =
+          "cluster start --kafka --nodes=1 --port=0 --set=shards=1 --jvm-option=-Xmx512m " + option;
+      CliRun.run("", command.split(" ", -1)).expectExitCode(0);
+      String address =
+          CliRun.run("", "cluster", "status", option).getField("kafka_address").getFirst();
+      try (var consumer = fixture.newConsumer(Map.of("bootstrap.servers", address))) {
+        assertThat(consumer.listTopics()).isEmpty();
+      }
+    } finally {
+      CliRun.run("", "cluster", "stop", option).expectExitCode(0);
+    }
+    assertThat(CliRun.run("", "cluster", "status", option).getField("kafka_address"))
+        .containsExactly("null");
   }
 
   @Test

@@ -159,6 +159,8 @@ class KafkaGroupIT {
       assertThat(second.commitOffset(9)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
       assertThat(table.getReaders().findOffsets("billing").getOffsets()).isEqualTo(Map.of(0, 3L));
     }
+    // The next test's group must not join the gateway that stood in.
+    fixture.findCoordinator("billing");
   }
 
   @Test

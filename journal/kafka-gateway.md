@@ -1,0 +1,85 @@
+# The Kafka gateway
+
+## The problem
+
+Forty stream jobs follow every change, and only Java and Flink 2.3 could. A relay into Kafka would be the second copy that the product exists to remove. So a stateless process answers Kafka's
+consumer requests from the Java client, with a bucket's offset as the Kafka offset.
+
+## Serving fetches
+
+A Kafka fetch names an offset and expects about 1 MiB at once. A Lodestar stream has fixed buckets, pushes, and takes up to 80 MB and a row group's decoding to start in history.
+
+| Option | Verdict |
+|---|---|
+| A stream per fetch | Decodes a row group for each MiB. Not built. |
+| A stream per consumer | 500 consumers would hold 500 connections to each shard, and encode each change 40 times. Not built. |
+| One live stream per topic into a shared cache, and a few cursors for what the cache lacks | Chosen |
+
+A cursor belongs to no consumer, reads at most 8 MiB ahead, and may stop at any time, because the next miss starts another. That one property gives the other rules: cursors take turns when there are too many, one stops where it meets
+cached batches, and a consumer that waits a second behind other partitions' unread batches takes its partitions to a new cursor.
+
+Two details came from reading the clients. The Java consumer omits the partitions of which it still buffers records, and history is read bucket by bucket, so a fetch could wait its whole 500 ms for a cursor that is full of the omitted partition;
+such a fetch returns after 5 ms. And overlapping batches are never put in one response, since only the records before the fetch offset are certain to be skipped.
+
+Each connection has a virtual thread and blocking sockets. Kafka's protocol handles one request per connection at a time, so an event loop would only have turned the long poll, the join and TLS into state machines.
+
+## Errors that clients do not hide
+
+`OFFSET_OUT_OF_RANGE` makes a default consumer jump to the end. In the Java consumer's fetch path, an error code that it does not expect is thrown to the application, so the gateway uses `POLICY_VIOLATION`.
+
+Leader epochs do not suffice for a declared loss: with a reset policy, the Java consumer rewinds to the divergence and only logs that. OffsetForLeaderEpoch does not carry the consumer's offset, and its fetches do not carry its epoch. So the
+gateway answers truthfully, and also remembers per connection what it sent. A consumer that reconnects across the loss, with offsets of its own and a reset policy, is as unprotected as with Kafka.
+
+Dropping a table deletes its readers. Keeping their names would change the controller's stored state, so a group without offsets is refused on a table whose name was reused. That also stops a new group once, which is the price of never restarting an old one silently.
+
+## Several gateways, and groups
+
+Every gateway serves every partition, so they need no agreement: each hashes partitions and groups over the peers that answer its probe. A consumer would wait 30 s for a paused gateway, so the others answer one fetch with
+`NOT_LEADER_OR_FOLLOWER` when their view changes, which reloads its metadata. The first version probed with ApiVersions, which a gateway that is cut off from the cluster still answers; the probe now asks for its metadata.
+
+Each group has its own `GroupCoordinatorShard`, whose records are applied and dropped. One shard for all groups would keep the members of a group that had moved away and back, and the next rebalance would wait 45 s for them.
+Two gateways can both believe that they coordinate a group. A join starts a generation of the named reader, and the gateway that finds another generation discards its members.
+
+Seconds until every partition had a new change, in one run of `KafkaFaultIT` on a busy machine, with a request timeout of 5 s and a session timeout of 6 s:
+
+| Fault | A consumer | A group, committed |
+|---|---|---|
+| Gateway killed | 1.0 | 2.6 |
+| Gateway paused | 2.4 | 8.3 |
+| Gateway resumed | 0.3 | 2.4 |
+| Node killed; paused | 0.1; 1.2 | 3.6, with the controller's leader; not run |
+
+With Kafka's default timeouts, a group waits longer for a paused coordinator or a killed member, which the gateway cannot shorten.
+
+## Speed
+
+`GatewayBenchmark` writes rows of 12 columns, 387 B as a record, to 48 buckets. The figures are changes per CPU second of the gateway's process, to each consumer, on a machine whose other load inflates them.
+
+| Codec, in one short run at 83,000 changes a second | Bytes | One consumer | Ten |
+|---|---|---|---|
+| none | 388 | 265,000 | 113,000 |
+| lz4 | 225 | 189,000 | 117,000 |
+| gzip, level 1 | 155 | 107,000 | 92,000 |
+
+gzip was the first default, because KafkaJS reads no other codec. It missed both targets, 200,000 and 100,000, and the delay of 50 ms, so the default is `none`.
+
+A wrong guess: the profile's top method was Jackson's string writer, so a writer that copies names and plain strings itself, scanning eight bytes at a time, should have halved the cost. In a loop over the same rows it took 0.61 µs instead of 0.73,
+of about 3 µs per change in all. The rest is the formatting of decimals, doubles and timestamps. It was not worth a second JSON writer, and was never committed.
+
+Huge pages, a response buffer of its own and runs of 10 s instead of 6, which leave less compilation in them, came together and were not measured apart: 232,000 to 391,000 for one consumer, and 168,000 to 193,000 for ten.
+Each further consumer costs about 0.3 µs per change, for two copies and the socket. 400,000 to each of ten would allow 2.5 µs for everything, which the ten deliveries alone exceed.
+
+500 consumers in 10 groups read a million changes in 4,000 partitions through a gateway with 512 MiB, of which 190 MiB stayed in use. The first attempt failed: that heap allowed 512 connections, and a member opens three.
+
+## Against a real broker
+
+70 single requests went to Kafka 4.4.0 and to the gateway, and 48 answers were equal apart from ids and times. The others:
+
+| Count | Difference | Outcome |
+|---|---|---|
+| 6 | An empty list of aborted transactions instead of null; in three, also no log start offset | The first is fixed, and the second documented |
+| 5 | `POLICY_VIOLATION` for a fetch outside the log, and for a commit beyond its end | Intended |
+| 3 | An invalid topic name is unknown, not invalid | Kept |
+| 3 | A stored offset has its epoch, and an empty group its protocol type | Kept |
+| 4 | Requests to a group that does not exist, or with two faults, get another error or no error per member | Kept; members rejoin after either |
+| 1 | A fetch with a future leader epoch is served | Kept; the connection's own epoch is verified |
