@@ -44,6 +44,9 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,6 +188,26 @@ class KafkaGatewayIT {
         items.table.upsertRow(findKeyInPartition(0));
         assertThat(pollRecords(consumer, 1)).map(ReceivedRecord::offset).containsExactly(offset);
       }
+    }
+  }
+
+  @Test
+  void epochOfAnEarlierTableIsAnErrorInsteadOfAReset() throws IOException {
+    var request = new OffsetForLeaderEpochRequestData();
+    request
+        .topics()
+        .add(
+            new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                .setTopic("items")
+                .setPartitions(
+                    List.of(
+                        new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                            .setLeaderEpoch(1))));
+    try (var connection = new RawConnection(fixture.gateways.getFirst().getAddress())) {
+      var response = connection.call(request, 4, OffsetForLeaderEpochResponseData.class);
+
+      assertThat(response.topics().find("items").partitions().getFirst().errorCode())
+          .isEqualTo(Errors.POLICY_VIOLATION.code());
     }
   }
 

@@ -8,6 +8,7 @@ import io.lodestar.core.security.Caller;
 import io.lodestar.kafka.log.TimeIndex;
 import io.lodestar.kafka.log.TopicDirectory;
 import io.lodestar.kafka.log.TopicLog;
+import io.lodestar.kafka.log.TopicReader;
 import io.lodestar.kafka.table.EpochOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -157,7 +158,11 @@ final class OffsetsHandler {
     if (end == null) {
       return response.setErrorCode(explainMissingEnd(log, partition.partition()));
     }
-    if (epoch < 0 || epoch > end.epoch()) {
+    if (epoch > end.epoch()) {
+      // The epoch is of an earlier table. Kafka's answer, no offset, would reset the consumer.
+      return response.setErrorCode(TopicReader.INVALID_POSITION.code());
+    }
+    if (epoch < 0) {
       return response;
     }
     long endOffset =
