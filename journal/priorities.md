@@ -12,7 +12,7 @@ index reads behind all of its reads. No rate tells an online service from a bulk
 
 - A connection declares its priority in its first ping, so a request carries nothing more.
 - Low priority has its own credit. In a shared pool its demands would stop the advances to others, and it would make a bucket full for them too.
-- Beside other requests, its writes only fill a fixed window of 512 KiB, and wait while normal frames do. It always gets one frame, because a starved import would fail by its timeout.
+- Beside other requests, its writes only fill a fixed window of 192 KiB, and wait while normal frames do. It always gets one frame, because a starved import would fail by its timeout.
 - It gets one of eight index reads while others wait. With a strict order, a normal write could be stuck in its bucket behind a low one.
 
 The light connections stay, since they protect a client from others that have declared nothing.

@@ -49,7 +49,7 @@ final class WriteScheduler {
   private static final long STALL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** About one round of work, which is then all that a request of normal priority waits behind. */
-  static final long SHARED_WINDOW_BYTES = 512 << 10;
+  static final long SHARED_WINDOW_BYTES = 192 << 10;
 
   /** Low priority gets the whole window after this long without a request of normal priority. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
