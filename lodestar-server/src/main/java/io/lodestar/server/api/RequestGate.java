@@ -14,7 +14,9 @@ final class RequestGate {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private long pendingBytes;
-  private long lastLatencyNanos;
+
+  /** The latest start of a request that has been served, or the end of the last idle time. */
+  private long servedStartNanos;
 
   // The bodies that were served in the current interval, and in the one before it.
   private long servedBytes;
@@ -23,10 +25,11 @@ final class RequestGate {
 
   RequestGate(long nowNanos) {
     intervalStartNanos = nowNanos;
+    servedStartNanos = nowNanos;
   }
 
   /**
-   * If this returns true, {@link #finishRequest} must follow. While the last request was fast, the
+   * If this returns true, {@link #finishRequest} must follow. While recent requests are served, the
    * pending ones wait for a stalled bucket and are no queue.
    */
   synchronized boolean tryStartRequest(int bodyBytes, long timeoutNanos, long nowNanos) {
@@ -34,7 +37,10 @@ final class RequestGate {
     double bytesPerNano =
         (double) (previousServedBytes + servedBytes)
             / (INTERVAL_NANOS + nowNanos - intervalStartNanos);
-    if (lastLatencyNanos > timeoutNanos / 16
+    if (pendingBytes == 0) {
+      servedStartNanos = nowNanos;
+    }
+    if (nowNanos - servedStartNanos > timeoutNanos / 16
         && pendingBytes > MIN_PENDING_BYTES + bytesPerNano * timeoutNanos / 3) {
       return false;
     }
@@ -47,7 +53,7 @@ final class RequestGate {
     pendingBytes -= bodyBytes;
     if (isServed) {
       servedBytes += bodyBytes;
-      lastLatencyNanos = nowNanos - startNanos;
+      servedStartNanos += Math.max(0, startNanos - servedStartNanos);
     }
   }
 

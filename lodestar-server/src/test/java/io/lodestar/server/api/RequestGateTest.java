@@ -30,6 +30,15 @@ class RequestGateTest {
   }
 
   @Test
+  void stallOfAllRequestsAdmitsLittleMore() {
+    int admittedCount = 0;
+    for (long nowNanos = 0; nowNanos < TIMEOUT_NANOS; nowNanos += MILLISECOND) {
+      admittedCount += gate.tryStartRequest(BODY_BYTES, TIMEOUT_NANOS, nowNanos) ? 1 : 0;
+    }
+    assertThat(admittedCount).as("requests of the first 125 ms").isEqualTo(126);
+  }
+
+  @Test
   void requestsOfAStalledBucketCauseNoRefusal() {
     for (long nowNanos = 0; nowNanos < TIMEOUT_NANOS; nowNanos += MILLISECOND) {
       for (int arrival = 0; arrival < 5; arrival++) {
