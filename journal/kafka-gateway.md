@@ -51,6 +51,7 @@ Seconds until every partition had a new change, in one run of `KafkaFaultIT` on 
 | Gateway resumed | 0.3 | 2.4 |
 | Node killed; paused | 0.1; 1.2 | 3.6, with the controller's leader; not run |
 
+In a run by hand, one of three kcat members was killed and another paused for 13 s. The group got all 12,000 changes, none more than 5.9 s late.
 With Kafka's default timeouts, a group waits longer for a paused coordinator or a killed member, which the gateway cannot shorten.
 
 ## Speed
@@ -70,6 +71,9 @@ of about 3 µs per change in all. The rest is the formatting of decimals, double
 
 Huge pages, a response buffer of its own and runs of 10 s instead of 6, which leave less compilation in them, came together and were not measured apart: 232,000 to 391,000 for one consumer, and 168,000 to 193,000 for ten.
 Each further consumer costs about 0.3 µs per change, for two copies and the socket. 400,000 to each of ten would allow 2.5 µs for everything, which the ten deliveries alone exceed.
+
+The envelopes, with two images and 863 B, reach 183,000 to 201,000 for one consumer and 85,000 to 104,000 for ten, so they only touch the targets. Every write of this benchmark changes every column. With partial updates, copying the JSON of
+unchanged cells from one image to the other should save much of the second image; it is not built.
 
 500 consumers in 10 groups read a million changes in 4,000 partitions through a gateway with 512 MiB, of which 190 MiB stayed in use. The first attempt failed: that heap allowed 512 connections, and a member opens three.
 
