@@ -1,0 +1,70 @@
+# Peers judge a slow machine
+
+All figures are from three processes on one busy machine, one run each unless stated.
+
+## Problems
+
+| Case | What happened | What the old control got wrong |
+|---|---|---|
+| A node pauses for 0.5 s in every 3 s | The p99 of writes was about 460 ms for as long as it lasted, and the status was healthy. | The only test was "no answer for 1 s". The node's histograms start their timers after it resumes, so they showed nothing. |
+| A host stalls for some 100 ms | On 60 machines, `DiskMonitor` handed over 16 times for syncs of 7 to 27 ms. | A sync that spans a stall lasts as long as the stall. The mean is weighted by duration, so it stays high for a second, and one more slow sync in that second was enough. The logged time was that decayed mean. |
+
+## Options for a slow node
+
+| Option | Verdict |
+|---|---|
+| Each node reports the lateness of its own timers | Simple, and exact about pauses. But it misses a slow network and a clock that stops with the machine. Not built. |
+| The controller times the heartbeats | It holds them for up to a second on purpose, and cannot judge its own leader. Not built. |
+| New probes between the control loops | They cost packets, and measure a loop that serves no request. Not built. |
+| **Shards time the heartbeats that they send anyway, and send each peer a vote** | One byte per heartbeat, and two multiplications per reply. |
+
+A voter compares its peers with each other, so its own stalls cancel out. Two votes and a majority are needed, since one voter cannot tell a slow machine from a slow link.
+Each round trip is weighted by the time since the previous one: a loaded link has at most two heartbeats outstanding, so a pause of 0.5 s is two samples among thousands.
+The followers of a single bucket had no link to each other, and so nothing to compare with. They now keep one.
+
+## What failed on the way
+
+| Rule | Observation | Change |
+|---|---|---|
+| Slow in 4 of the last 15 seconds | In the simulator, one burst of five stalls within 3 s moved all leaders. | Slow in each of three periods of 4 s |
+| The vote ends after 12 normal seconds | With four busy loops on a node's only core, at 30,000 writes/s, the node looked normal as a follower. It regained leaders, and the write p99 was 60 to 1,180 ms for 25 s before the next verdict. | After a first verdict, two slow seconds suffice, and the vote is held for 1 to 8 minutes. The relapse then cost 10 s at 79 to 118 ms. |
+| Each shard acts on its own verdict | In that run the node was named after 11 s, but the write p99 was still 1,253 ms from 15 to 20 s. The guess: the first shard's handover relieved the second. | One shard's verdict applies to the node. |
+
+A hold could leave all leaders on a node that has since become slower, so it ends when the other peers are slower than the held one.
+
+## Results
+
+The p99 of writes in windows of 5 s. No request failed and no check found a violation, but the generator was late, so the runs are formally invalid.
+
+| Case | First 10 s | From 15 s on |
+|---|---|---|
+| `workloads/slow-node.yaml`, pauses of 0.5 s, with `balance.slow-node-delay=1h` as the control | 430 to 465 ms | 365 to 475 ms |
+| The same with the default, two runs | 432 to 492 ms | 4 to 10 ms |
+| Pauses of 80 ms in every 100 ms, two runs | 84 to 98 ms | 7 to 9 ms |
+| `workloads/slow-cluster.yaml`: all nodes pause | 473 to 483 ms | 469 to 496 ms; no node was named, and the controller kept its leader |
+
+In all four faults with the default, the node was named after about 10 s, and the controller's leadership moved with its buckets.
+
+Four busy loops on a node's only core are the less certain case. The node was named after 11 s in two runs. In a third, the only one with the final rules, it was never named: its write p99 was
+129 and 94 ms in two windows, and then mostly 12 to 32 ms, while the whole machine had a load of 80 and 12 to 21 ms before the fault. So the gain of the verdict for the whole node is not measured.
+
+## The disk stays a second signal
+
+One mechanism for both was the aim: the reply could carry the sync time, and the voter add it to the round trip. But a slow disk must lose its leaders within 3 s and from 6 ms per sync, while a machine
+needs about 9 s and 10 ms to be told from a burst. And a hung or full disk must act without any peer. So `DiskMonitor` keeps its comparison of sync times, and both signals share the handover and the gradual return.
+
+It now skips a sync if the shard's own tick was at least a quarter as late, which leaves stalls of the host to the peers. Apart from the longest sync, slow syncs must also make up most of the sync time,
+which covers a stall of only the syncing thread. Six deterministic cases of host stalls handed over before this change, and none does now. On real processes, `workloads/brief-stalls.yaml` caused a handover
+in one of three runs of 0.3.0, and in none of three runs now, alternately.
+
+## Limits
+
+- Two nodes cannot judge each other, and of three nodes only one can be found slow.
+- Stalls that recur less often than about every 4 s are not recognized.
+- A node whose round trips are always over 10 ms and four times the others', as in a distant region, counts as slow until `balance.slow-node-delay` is raised.
+- The thresholds have not been tried on many machines.
+
+## Not reproduced
+
+With 0.3.0, one of 12 nodes was reported to lead up to 130 of 800 buckets for some seconds after a new table's first writes. Twice the even share would fit a handover for a "slow disk", but that is a guess.
+In three loads of new tables on 0.3.0 and three on this version, polled twice a second, no node led more than 67.
