@@ -1,6 +1,6 @@
 # A hot bucket on a saturated link
 
-The suspension of streams that was chosen here has since been replaced by [priorities](network-priorities.md).
+The suspension of streams that was chosen here has since been replaced by [priorities](network-priorities.md), and those by a [send window](send-window.md).
 
 ## Problem
 

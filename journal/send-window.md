@@ -69,7 +69,26 @@ The failover itself still chooses by hash, and gave 20 to 26.
 
 ## Results
 
-The last row of each case above is its current result.
+No run failed a request or violated a promise, and each repair finished. The full scale of the cases with seven nodes was not run.
+
+| Case | Before | During |
+|---|---|---|
+| `repair`, from 5 s after the kill through repair, joining and drain | Writes 24 to 32 ms, lookups 14 to 19, delivery 68 to 87 | **Delivery at most 393 ms.** In 32 of 34 intervals, writes 23 to 64 ms, lookups 12 to 30 and delivery 71 to 367. In the two in which the repair began, writes 250 and 287 ms, and lookups 132 and 116. |
+| `stalls` of 0.1, 0.2, 0.3 and 0.5 s | The slowest delivery of a second: 50 to 94 ms | 188, 332, 491 and 887 ms. The next second was normal, except after the last: 288 ms, then 130. A link that is 76% used needs 1.6 s for that backlog. |
+| `saturated`: 70 Mbit/s where 76, and then 88, are needed | Without a limit: writes 5 to 9 ms, lookups 1 to 4 | Writes 53 to 68 ms, lookups 20 to 37, except for 172 and 93 when the repair began. It took under 20 s. |
+| `hot-bucket` at full scale | On the limited link without readers: writes 6 to 8 ms, lookups 3 to 4 | All writes got through. Writes 18 to 21 ms, lookups 11 to 13, from 10 s after the limit was set; until then up to 134 and 155 ms. One later interval, in which the limit was lifted, had lookups of 134 ms. |
+| `blob-outage` | As `repair` | The indexes came from peers in about 40 s. Delivery reached 1.3 s on nodes with 26 leaders. |
+| `second-loss`, `rack-loss`: five links then need 102% | As `repair` | Only readers fell behind, by up to 34 and 59 s. Writes about 72 ms and lookups 44, with peaks of 442 and 251 ms when a repair began. |
+
+The last three ran before the changes to the leaders and the limit of a quarter of the window per release.
+
+**Two targets are missed.** The p99s should stay within 1.5 times those before a repair, and within 3 times the idle ones on a saturated link.
+
+- When a repair begins, the slow writes waited for their shard (154 ms in its queue and 109 for a round, in one trace) or for a peer. Every node then opens ten replicas and loads their indexes with code that is not yet compiled, and the machine's load
+  was 95. Drain and joining, which move eight buckets at a time with warm code, showed no such peak. A quiet machine has to tell how much of it is the product's.
+- A request crosses its node's link two to four times, and each time waits behind a window of at least 32 KiB: 3.7 ms at 70 Mbit/s, and 1.6 ms at 160. A shorter queue needs polls more often than every 0.5 ms, or a link that is left partly idle.
+
+On loopback, at 100,000 writes/s with 40 readers, the servers took 34.1, 33.3 and 38.2 µs of CPU per write with the first version of the window, and 34.4, 35.1 and 39.1 without it, in alternating runs. The machine was too busy to compare latencies, and the main job's full rate was not run.
 
 ## Not done
 
