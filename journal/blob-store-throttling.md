@@ -1,0 +1,48 @@
+# Requests to a throttled blob store
+
+## Problem
+
+Under a limit of 100 reads a second, a node sent 26,000 HEAD requests in 42 s, and every reader failed. With `SlowDown` on half of all requests, scans failed and commits stopped.
+
+Five layers repeated a request, each unaware of the others:
+
+| Layer | What it got wrong |
+|---|---|
+| The AWS SDK | A few attempts, and a token bucket that stops all retries when many fail. Throttling then looks like an outage. |
+| Iceberg's `S3FileIO` | Three more attempts for a stream. Its source also shows that a failed deletion loses its cause, and that a missing object is `NotFoundException` only for whole reads. |
+| `RequestHedger` | Tried every other endpoint after a 503. |
+| `MarkerTracker` | Sized its probe by the time since its last success, up to 47 requests, and each plan probed alone. So failures widened it. |
+| The client | Three attempts without jitter on 256 threads, and then a new plan, which probed again. |
+
+None lowered its rate. S3 limits rates (3,500 writes and 5,500 reads a second per partitioned prefix), and its documentation says to raise them gradually.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| The SDK's adaptive retries | Not built. Clients have no SDK, and need the same rule. |
+| A window of requests in flight, halved on a refusal | Not built. At a window of one, a stalled connection or an upload of 10 MiB blocks the node. |
+| A rate per process: a fifth lower per refusal, higher by a weight per answer | Built, as `RequestPacer`, the only layer that repeats a request. The SDK's retries are off, and `S3ObjectIO` replaces `S3FileIO`. |
+
+The rate settles at 5 × weight × (1 − p) / p for a refused fraction p. A process cannot tell random refusals from a limit that 40 processes share, so one rule must serve both:
+a gentler one wastes more requests of many readers, a stricter one crawls under random refusals. A node has the weight 8, so that it still commits beside 40 readers.
+A repetition keeps its position in the queue, because a reader waits for its oldest request.
+
+Concurrent plans now share one search for the newest marker, which starts with probes at doubling distances: 11 requests after 30 idle minutes instead of 47.
+A plan whose caller has timed out is refused before its first request.
+
+## Measurements
+
+`ThrottledStoreBenchmark`, one run each on a busy machine, with 20 ms per request. Every reader checks each change against the acknowledged writes.
+
+| Case | Result |
+|---|---|
+| Four readers of 600 buckets, at 100 reads a second | All finish in 11 s; their 930 answered requests need 8.3 s. The store refuses 151 more, and the node sends 85 HEAD requests. |
+
+## Denied access, and versions
+
+A client took status 400, 403 and 404 alike for a missing file, so a wrong bucket policy asked for repairs and made scans avoid intact bases. Only 404 means that now.
+
+In a versioned bucket a deletion only adds a delete marker, so a purge freed nothing. It now lists and deletes the versions, and the delete markers afterwards: removing a marker
+first would bring the version below it back. Collection leaves versions to a lifecycle rule, since an operator may keep them as protection. The node learns of versioning from
+the `DeleteMarker` field of a deletion's response, which needs no permission.
