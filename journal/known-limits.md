@@ -61,7 +61,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Fewer iterations in `AmbiguousInputTest` | Restored; it passes |
 | A longer stall in `BandwidthSchedulerTest` | The test's precondition was wrong: live streams yield only after the other classes, about 5 s into the stall. Their limit ends after 1 s for every stall from 6 to 20 s, and the test now has both lengths. It does not require that of the lowest class, which rightly yields again while losses continue. |
 | Refusals that the checkers tolerate | Unchanged. By reading, each is a documented refusal and no wrong answer: a time that an unverified leader stamped, a write to a full WAL, and a key whose commit a survivor may not have seen. The random check of times would still miss needless refusals of earlier times. |
-| The seed of `SharedChannelScenarioTest` | Breaks no promise. In 5 of 60 seeds, the client keeps two connections to one node after a silence. By reading, a link that has left a shared connection cannot join that same one again (`NodeChannel.canAdd`). |
+| The seed of `SharedChannelScenarioTest` | Breaks no promise. In 5 of 60 seeds, the client keeps two connections to one node after a silence. By reading, a link that has left a shared connection cannot join that same one again (`NodeChannel.canAdd`). A trace later showed an idle link that was never checked; that is fixed, and the 60 seeds were not run again. |
 | The seed of `NetworkPriorityTest` | Breaks no promise, since no catch-up time is promised. Seeds 1 to 16 all catch up, in 17 to 30 s where the link allows 20, with no write above 230 ms. Three still exceed the test's 26 s. |
 | **Contradictions between documents** | |
 | The lag bound has conditions | Fixed for [lack of CPU](bug-controller-elections-stall-history.md) and [a sole replica](bug-sole-replica-is-not-tiered.md); open for [the controller's majority](bug-controller-outage-stalls-history.md) |

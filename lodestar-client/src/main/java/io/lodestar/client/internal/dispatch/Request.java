@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The end of its timeout is a <em>reserve</em>. In an overload, every request would otherwise
  * start just before its deadline, and none would finish. So a request that is still queued in the
- * client when the reserve begins fails there, and the server refuses one that is still queued in
- * the middle of it. See journal/deadlines.md.
+ * client when the reserve begins fails there, and the server refuses one that is still queued after
+ * its first quarter. See journal/deadlines.md.
  */
 public abstract sealed class Request permits WriteRequest, Lookup {
   private static final Logger LOG = LoggerFactory.getLogger(Request.class);
@@ -70,7 +70,7 @@ public abstract sealed class Request permits WriteRequest, Lookup {
   /** Returns how long the server may queue a transmission that is sent at {@code nowNanos}. */
   final int getServerTimeoutMillis(long nowNanos) {
     long remainingNanos = Math.max(0, deadlineNanos - nowNanos);
-    long timeoutNanos = remainingNanos - Math.min(getReserveNanos(), remainingNanos) / 2;
+    long timeoutNanos = remainingNanos - Math.min(getReserveNanos(), remainingNanos) * 3 / 4;
     return (int) Math.min(timeoutNanos / 1_000_000, Integer.MAX_VALUE);
   }
 
