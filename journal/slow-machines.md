@@ -45,8 +45,8 @@ The p99 of writes in windows of 5 s. No request failed and no check found a viol
 
 In all four faults with the default, the node was named after about 10 s, and the controller's leadership moved with its buckets.
 
-Four busy loops on a node's only core are the less certain case. The node was named after 11 s in two runs. In a third, the only one with the final rules, it was never named: its write p99 was
-129 and 94 ms in two windows, and then mostly 12 to 32 ms, while the whole machine had a load of 80 and 12 to 21 ms before the fault. So the gain of the verdict for the whole node is not measured.
+Four busy loops on a node's only core are the less certain case. The node was named after 11 s in two runs. In the two runs with the final rules it was never named, and the write p99 was mostly 12 to 32 ms, at worst 129 ms.
+The machine's load was then 80 to 160 on 32 cores, so the other nodes lacked CPU time too, which may explain it. This case, and the gain of the verdict for the whole node, need a quiet machine.
 
 ## The disk stays a second signal
 
