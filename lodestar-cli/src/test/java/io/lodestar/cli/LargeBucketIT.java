@@ -2,6 +2,7 @@ package io.lodestar.cli;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
@@ -9,7 +10,6 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.history.ScanPlan;
-import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.internal.history.KeyLocator;
 import io.lodestar.client.internal.routing.ClientContext;
@@ -23,7 +23,6 @@ import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -115,20 +114,16 @@ class LargeBucketIT {
   }
 
   @Test
-  void readsASplitOfFormatVersion2() {
+  void refusesSplitOfFormatVersion2() {
     var bytes = new ByteWriter();
     bytes.writeByte(2);
     bytes.writeLong(table.getInfo().uuid().getMostSignificantBits());
     bytes.writeLong(table.getInfo().uuid().getLeastSignificantBits());
     // Column 1; the filter "column 1 IS NOT NULL"; versions 2 and 3 of bucket 0; no epochs.
     bytes.writeBytes(new byte[] {1, 1, 1, 1, 7, 0, 1, 0, 2, 4, 0});
-    List<Object> values = new ArrayList<>();
-    try (var reader = new ScanReader(table, ScanSplit.fromBytes(bytes.toByteArray()))) {
-      while (reader.next()) {
-        values.add(reader.getRow().getValue("v"));
-      }
-    }
-    assertThat(values).containsExactly(1, 2);
+
+    assertThatThrownBy(() -> ScanSplit.fromBytes(bytes.toByteArray()))
+        .hasMessageContaining("the split has format version 2");
   }
 
   private static List<String> queryOperations(String relation) {
