@@ -41,6 +41,8 @@ and shuffles without aligned checkpoints or with `sink.buffering` = `retractions
 Of seeds 2000 to 2099, 97 passed at first, and none gave a wrong table. The other three were faults of the test, and pass since: state beyond the 5 MiB of in-memory checkpoints,
 `ON CONFLICT` on an empty branch, and [Flink's fault with null timestamps](bug-flink-null-timestamp-fails-planning.md).
 48 of the 97 had at least one refusal, 47 a union, and 45 a statement set.
+Of seeds 3000 to 3099, run after the last change to the connector, 99 passed: 62 with a refusal, 50 with a union and 40 with a statement set.
+Seed 3006 drew a window with a constant group key, on which Flink's planner fails an assertion with the `datagen` connector too. The test now checks that, and draws another query.
 
 On separate processes, 14 queries in one statement set equalled SQLite's results after 30,260 writes, three killed and two paused nodes, and five rescalings.
 Of eleven earlier reproductions on such processes, nine pass, and two are now refused: an inner lookup join of updates, and a job without progress markers or checkpoints.

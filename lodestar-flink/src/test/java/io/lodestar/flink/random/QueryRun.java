@@ -226,7 +226,7 @@ final class QueryRun implements AutoCloseable {
           return candidate;
         }
         queriesWithoutScan.add(candidate);
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | AssertionError e) {
         checkFailsWithoutConnector(candidate, e);
       }
       events.add("skip " + candidate.streamingSql());
@@ -234,13 +234,20 @@ final class QueryRun implements AutoCloseable {
     throw new AssertionError("no runnable query in " + MAX_QUERY_ATTEMPTS + " attempts: " + events);
   }
 
-  /** Flink 2.3 cannot estimate the selectivity of some ranges of timestamps, with any connector. */
-  private void checkFailsWithoutConnector(Query candidate, RuntimeException failure) {
+  /**
+   * With any connector, Flink 2.3 cannot estimate the selectivity of some ranges of timestamps, and
+   * mixes up the columns of some windows with a constant group key.
+   */
+  private void checkFailsWithoutConnector(Query candidate, Throwable failure) {
     if (Throwables.getStackTraceAsString(failure).contains("\"timestampString\" is null")) {
       // EngineBehaviorIT shows this fault, which needs a source with filter pushdown.
       return;
     }
-    String message = "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported";
+    boolean isTypeMismatch = failure instanceof AssertionError;
+    String message =
+        isTypeMismatch
+            ? "Cannot add expression of different type to set"
+            : "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported";
     assertThat(failure).hasStackTraceContaining(message);
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.createTemporarySystemFunction("pause_task", PauseTask.class);
@@ -249,7 +256,10 @@ final class QueryRun implements AutoCloseable {
             environment.executeSql(
                 sql.replaceAll("'lodestar'.*", "'datagen')")
                     .replaceAll(" METADATA FROM '\\w+' VIRTUAL", "")));
-    assertThatThrownBy(() -> environment.explainSql(candidate.batchSql()))
+    assertThatThrownBy(
+            () ->
+                environment.explainSql(
+                    isTypeMismatch ? candidate.streamingSql() : candidate.batchSql()))
         .hasStackTraceContaining(message);
   }
 
