@@ -32,3 +32,4 @@ traffic alone had a write p99 of 9 to 14 ms and a lookup p99 of 4 to 7 ms. Each 
 
 The limits of 20 and 3 ms are not shown to hold: the second fails on that machine without any load. The window and the order of reads were not measured apart.
 Flushes and merges of the load's rows have no priority, and neither has its replication.
+One run of `bin/time-bulk-load`, reduced to 200,000 keys and loads of 5 s, which stay in memory, gave the load only 68% of its rate alone, and the online traffic p99s of 60 and 30 ms.
