@@ -39,6 +39,7 @@ A plan whose caller has timed out is refused before its first request.
 |---|---|
 | Four readers of 600 buckets, at 100 reads a second | All finish in 11 s; their 930 answered requests need 8.3 s. The store refuses 151 more, and the node sends 85 HEAD requests. |
 | 40 readers of 1.2 million changes, compacted 24 times as in a day, beside writes; 100 requests a second for readers and three nodes together | All finish in 92 s, in which the store answers 9,184 requests, its limit. It refuses 9,273 more. History lags by at most 16 s, with a tiering interval of 1 s. |
+| Half of all requests refused at random | Nothing fails, and history lags by under 60 s. But it is slow: scans of 48,000 rows take 16 to 20 s and streams 40 to 49 s, at a client's 5 requests a second. |
 
 The first run with 40 readers exhausted the benchmark's own heap of 3 GiB, since each holds about 100 MB.
 
