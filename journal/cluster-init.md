@@ -22,6 +22,7 @@ so no further evidence could end them.
 |---|---|---|
 | Two concurrent commands | Every node forwards to the first seed, which serves one at a time. Seeds with different `seeds` are refused, so there is one first seed. | `ClusterInitTest`, 30 schedules |
 | A seed loses power during the command | The cluster exists once the first seed has its identity. While its metadata is at version 1, a repetition invites the missing seeds into the same cluster. | `ClusterInitTest`, at each of the first 15 disk operations of two seeds |
+| A seed dies right after the command | The first version returned once the seeds had stored their identities. Their empty controller replicas each need an answer from every member, so the other two elected no leader. The command now also waits for a status with a leader and no down node or unready replica. Waiting in the RPC would have changed the simulator's schedules. | `ClusterInitIT`, `ControllerReadinessTest` |
 | The response is lost | The caller draws the id, so its retry is idempotent. A new command reports the existing id. | `ClusterInitTest` |
 | All seeds are wiped, with `cluster.id` | They ask the members in `members/CLUSTER_ID`, and wait. `cluster init` refuses. | `EmptySeedsTest` |
 | A wiped seed without `cluster.id` | It joins nothing, and logs the id that the other seeds have. `cluster init` refuses, because they have data. | `ClusterInitTest` |

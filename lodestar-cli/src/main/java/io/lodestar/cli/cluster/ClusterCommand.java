@@ -59,6 +59,10 @@ public final class ClusterCommand {
     } catch (RpcException e) {
       throw new CommandException("cannot create the cluster: " + e.getMessage(), e);
     }
+    try (Lodestar client = clientOptions.connect()) {
+      ControllerReadiness.waitUntilReady(
+          client.getAdmin()::getClusterStatus, clusterId, config.requestTimeout());
+    }
     printId(clusterId, output);
     output
         .getStreams()
