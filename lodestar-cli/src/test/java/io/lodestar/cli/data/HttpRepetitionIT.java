@@ -222,6 +222,20 @@ class HttpRepetitionIT {
     assertThat(postWrite("multi-write", "key", "[" + INCREMENT + "]")).contains("\"offset\":0");
   }
 
+  @Test
+  void keyAppliesOnceAcrossWriteAndMultiWrite() throws Exception {
+    startCluster(1, "10m");
+    String increments = "[" + INCREMENT + "]";
+
+    assertThat(postWrite("write", "first", INCREMENT)).contains("\"offset\":0");
+    assertThat(postWrite("multi-write", "first", increments)).contains("\"offset\":0");
+    assertThat(postWrite("multi-write", "second", increments)).contains("\"offset\":1");
+    assertThat(postWrite("write", "second", INCREMENT)).contains("\"offset\":1");
+    assertThat(postWrite("multi-write", "first", increments.replace("\"id\":1", "\"id\":2")))
+        .contains("rejected", "already used for a different write");
+    assertThat(postWrite("write", "third", INCREMENT)).contains("\"offset\":2");
+  }
+
   private void createLargeTable() {
     try (Lodestar client = connectClient()) {
       var table =

@@ -20,11 +20,18 @@ public record KeyIdentity(long id, boolean isScoped, long creationMillis) {
   /** A key without a time is never evaluated. It can only get a result that 0.3.0 has stored. */
   public static final long UNTIMED = 0;
 
+  /** The refusal of an {@link #UNTIMED} key that has no stored result. */
+  public static final String UNTIMED_MESSAGE =
+      "the idempotency key must state its creation time, and be the same on every retry: use a UUIDv7,"
+          + " or TIME/NAME such as 2027-01-10T08:30:00Z/order-1041. TIME has a UTC offset, or is 13 digits of epoch milliseconds";
+
   /** How far a key's time may be ahead of the clock of the leader that evaluates it. */
   public static final long MAX_LEAD_MILLIS = 60_000;
 
   /** Separates the key of several writes from the index of one of them. */
   private static final String ELEMENT_SEPARATOR = "\n";
+
+  private static final String LEGACY_FIRST_ELEMENT_SUFFIX = ELEMENT_SEPARATOR + 0;
 
   private static final Pattern UUID_V7 =
       Pattern.compile(
@@ -44,13 +51,27 @@ public record KeyIdentity(long id, boolean isScoped, long creationMillis) {
         computeScopedId(callerName, hashText(key)), true, parseCreationMillis(key));
   }
 
-  /** Returns the key of the write at {@code index} of a request with one key for all its writes. */
+  /**
+   * Returns the key of the write at {@code index} of a request with one key for all its writes. The
+   * first write has {@code key} itself, so that it repeats a single write with that key.
+   */
   public static String formatElementKey(String key, int index) {
-    return key + ELEMENT_SEPARATOR + index;
+    return index == 0 ? key : key + ELEMENT_SEPARATOR + index;
+  }
+
+  /**
+   * Returns the key under which 0.3.0 stored the result of the write at index 0. It is {@link
+   * #UNTIMED}, so it finds that result and never applies a write.
+   */
+  public static String formatLegacyFirstElementKey(String key) {
+    return key + LEGACY_FIRST_ELEMENT_SUFFIX;
   }
 
   /** Returns the time of a UUIDv7 or of {@code TIME/NAME}, and otherwise {@link #UNTIMED}. */
   public static long parseCreationMillis(String key) {
+    if (key.endsWith(LEGACY_FIRST_ELEMENT_SUFFIX)) {
+      return UNTIMED;
+    }
     int slashIndex = key.indexOf('/');
     if (slashIndex < 0) {
       Matcher uuid = UUID_V7.matcher(key);

@@ -41,6 +41,8 @@ class KeyIdentityTest {
     assertThat(KeyIdentity.parseCreationMillis(key)).isEqualTo(1645557742000L);
     assertThat(KeyIdentity.parseCreationMillis(KeyIdentity.formatElementKey(key, 12)))
         .isEqualTo(1645557742000L);
+    assertThat(KeyIdentity.parseCreationMillis(KeyIdentity.formatLegacyFirstElementKey(key)))
+        .isEqualTo(KeyIdentity.UNTIMED);
   }
 
   @ParameterizedTest

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one write, or many independent ones. */
@@ -51,7 +50,7 @@ final class WriteRoutes {
                       new JsonRequestParser(schema)
                           .parseOperation(body, 0, body.length)
                           .toByteArray());
-          return await(submitWrites(call, table, List.of(write), _ -> key).getFirst());
+          return await(submitWrites(call, table, List.of(write), key, Optional.empty()).getFirst());
         });
   }
 
@@ -70,10 +69,7 @@ final class WriteRoutes {
           }
           List<CompletableFuture<Object>> results =
               submitWrites(
-                  call,
-                  table,
-                  writes,
-                  index -> key.map(text -> KeyIdentity.formatElementKey(text, index)));
+                  call, table, writes, key, key.map(KeyIdentity::formatLegacyFirstElementKey));
           if (key.isPresent()
               && KeyIdentity.parseCreationMillis(key.get()) == KeyIdentity.UNTIMED) {
             throwIfAllFailed(results, ErrorCode.INVALID_ARGUMENT);
@@ -86,25 +82,50 @@ final class WriteRoutes {
         });
   }
 
-  /** Throws if all writes find the table dropped, so that they can go to one that has its name. */
+  /**
+   * Throws if all writes find the table dropped, so that they can go to one that has its name.
+   *
+   * @param legacyFirstKey under which 0.3.0 may have stored the result of the first write. That
+   *     write is sent with its own key only if there is no such result.
+   */
   private static List<CompletableFuture<Object>> submitWrites(
-      HttpCall call, Table table, List<byte[]> writes, IntFunction<Optional<String>> keysByIndex) {
+      HttpCall call,
+      Table table,
+      List<byte[]> writes,
+      Optional<String> key,
+      Optional<String> legacyFirstKey) {
     RequestBuffer buffer = table.newRequestBuffer();
     List<CompletableFuture<Object>> results = new ArrayList<>();
     var timing = new ServerTiming();
     for (byte[] write : writes) {
+      int index = results.size();
       var response = new WriteResponse(new CompletableFuture<>());
-      WriteCallback callback =
-          results.size() == writes.size() - 1 ? timing.traceWrite(response) : response;
-      Optional<String> key = keysByIndex.apply(results.size());
+      WriteCallback callback = index == writes.size() - 1 ? timing.traceWrite(response) : response;
       if (key.isPresent()) {
-        buffer.addForwardedWrite(write, call.getCaller().name(), key.get(), callback);
+        String elementKey = KeyIdentity.formatElementKey(key.get(), index);
+        buffer.addForwardedWrite(
+            write,
+            call.getCaller().name(),
+            index == 0 ? legacyFirstKey.orElse(elementKey) : elementKey,
+            callback);
       } else {
         buffer.addWrite(write, 0, write.length, callback);
       }
       results.add(response.result());
     }
     buffer.submit();
+    if (legacyFirstKey.isPresent()
+        && !results.isEmpty()
+        && isRefusedAsUntimed(results.getFirst())) {
+      var response = new WriteResponse(new CompletableFuture<>());
+      buffer.addForwardedWrite(
+          writes.getFirst(),
+          call.getCaller().name(),
+          key.orElseThrow(),
+          writes.size() == 1 ? timing.traceWrite(response) : response);
+      buffer.submit();
+      results.set(0, response.result());
+    }
     throwIfAllFailed(results, ErrorCode.NOT_FOUND);
     results.forEach(result -> await(result.handle((_, _) -> true)));
     timing.setHeader(call);
@@ -121,6 +142,14 @@ final class WriteRoutes {
     return await(
         result.handle(
             (_, failure) -> failure instanceof LodestarException e && e.getCode() == code));
+  }
+
+  private static boolean isRefusedAsUntimed(CompletableFuture<Object> result) {
+    return await(
+        result.handle(
+            (_, failure) ->
+                failure instanceof LodestarException e
+                    && KeyIdentity.UNTIMED_MESSAGE.equals(e.getMessage())));
   }
 
   private static Optional<String> findIdempotencyKey(HttpCall call) {

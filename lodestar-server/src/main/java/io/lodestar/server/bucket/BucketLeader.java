@@ -104,7 +104,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     evaluator = workspace.getEvaluator(table.schema());
     initialColumnCount = table.initialColumnCount();
     loggedColumnCount = initialColumnCount + state.getColumns().size();
-    expiry = new ExpiryScheduler(context, state.getSessions(), sessions, keys, entry, proposer);
+    expiry = new ExpiryScheduler(context, state, sessions, keys, entry, proposer);
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */

@@ -13,19 +13,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the expiry of a leader's sessions and idempotency keys. It uses timers, because those of
- * an idle bucket would keep memory and disk space from other buckets.
+ * an idle bucket would keep memory and disk space from other buckets. It also proposes the commit
+ * record of keys that no write follows.
  */
 final class ExpiryScheduler {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A key gets its commit record within twice this time. */
+  private static final long COMMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final EventLoop loop;
   private final long timeoutNanos;
+  private final LogState state;
   private final SessionTable table;
   private final SessionOverlay sessions;
   private final KeyOverlay keys;
   private final EntryBuilder entry;
   private final Proposer proposer;
   private EventLoop.@Nullable Timer lostSessionTimer;
+  private EventLoop.@Nullable Timer commitTimer;
 
   // Each is set from the scheduling of an expiry until its entry is applied.
   private EventLoop.@Nullable Timer sessionTimer;
@@ -35,14 +41,15 @@ final class ExpiryScheduler {
 
   ExpiryScheduler(
       BucketContext context,
-      SessionTable table,
+      LogState state,
       SessionOverlay sessions,
       KeyOverlay keys,
       EntryBuilder entry,
       Proposer proposer) {
     loop = context.loop();
     timeoutNanos = TimeUnit.MICROSECONDS.toNanos(context.sessionTimeoutMicros());
-    this.table = table;
+    this.state = state;
+    table = state.getSessions();
     this.sessions = sessions;
     this.keys = keys;
     this.entry = entry;
@@ -68,11 +75,15 @@ final class ExpiryScheduler {
           loop.schedule(
               Math.max(MIN_INTERVAL_NANOS, keys.getExpiryIntervalNanos()), this::expireKeys);
     }
+    if (commitTimer == null && keys.hasKeyWithoutCommitRecord()) {
+      long appliedIndex = state.getPosition().index();
+      commitTimer = loop.schedule(COMMIT_DELAY_NANOS, () -> proposeOverdueCommit(appliedIndex));
+    }
   }
 
   void close() {
     closed = true;
-    Stream.of(lostSessionTimer, sessionTimer, keyTimer)
+    Stream.of(lostSessionTimer, sessionTimer, keyTimer, commitTimer)
         .filter(Objects::nonNull)
         .forEach(EventLoop.Timer::cancel);
   }
@@ -95,6 +106,14 @@ final class ExpiryScheduler {
           keyTimer = null;
           scheduleTimers();
         });
+  }
+
+  private void proposeOverdueCommit(long minIndex) {
+    if (keys.logOverdueCommit(minIndex, state.getPosition().index())) {
+      proposer.seal(List.of());
+    }
+    commitTimer = null;
+    scheduleTimers();
   }
 
   private void proposeExpiry(boolean hasRecords, Runnable onFinished) {

@@ -34,10 +34,6 @@ public final class KeyOverlay {
     WAITING
   }
 
-  private static final String UNTIMED_MESSAGE =
-      "the idempotency key must state its creation time, and be the same on every retry: use a UUIDv7,"
-          + " or TIME/NAME such as 2027-01-10T08:30:00Z/order-1041. TIME has a UTC offset, or is 13 digits of epoch milliseconds";
-
   private final KeyStore store;
   private final IdempotencyTable table;
   private final EventLoop loop;
@@ -115,10 +111,26 @@ public final class KeyOverlay {
 
   /** Lets a survivor keep the results of the applied keys even if history replaces its log. */
   public void logCommit(long appliedIndex) {
-    if (entry.getLength() > 0 && table.hasKeyAfter(loggedCommitIndex)) {
-      loggedCommitIndex = appliedIndex;
-      entry.addCommit(appliedIndex);
+    if (entry.getLength() > 0 && hasKeyWithoutCommitRecord()) {
+      addCommit(appliedIndex);
     }
+  }
+
+  /** Returns whether an applied key is covered by no commit record. */
+  public boolean hasKeyWithoutCommitRecord() {
+    return table.hasKeyAfter(loggedCommitIndex);
+  }
+
+  /**
+   * Logs a commit record, even in an empty entry, unless an earlier one covers {@code minIndex}.
+   * Returns whether it did.
+   */
+  public boolean logOverdueCommit(long minIndex, long appliedIndex) {
+    boolean isOverdue = loggedCommitIndex < minIndex && hasKeyWithoutCommitRecord();
+    if (isOverdue) {
+      addCommit(appliedIndex);
+    }
+    return isOverdue;
   }
 
   /** Returns whether {@link #logExpiry} will have something to log. */
@@ -150,6 +162,11 @@ public final class KeyOverlay {
     return now.verified();
   }
 
+  private void addCommit(long appliedIndex) {
+    loggedCommitIndex = appliedIndex;
+    entry.addCommit(appliedIndex);
+  }
+
   private static @Nullable RequestRefusal checkRepetition(
       WriteRequestBatch batch, KeyResult result) {
     if (result.fingerprint() != batch.fingerprint()) {
@@ -163,7 +180,7 @@ public final class KeyOverlay {
 
   private @Nullable RequestRefusal checkUnknownKey(long creationMillis) {
     if (creationMillis <= KeyIdentity.UNTIMED) {
-      return new RequestRefusal(Refusal.INVALID, UNTIMED_MESSAGE);
+      return new RequestRefusal(Refusal.INVALID, KeyIdentity.UNTIMED_MESSAGE);
     }
     long nowMillis = readClockMillis();
     long horizonMillis = table.getHorizonMillis();

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Idempotency keys that are repeated after replicas were rebuilt or lost. */
 class IdempotencyScenarioTest {
@@ -86,6 +88,32 @@ class IdempotencyScenarioTest {
     assertUnknownOutcome("lost");
     assertThat(increment("new").isApplied()).isTrue();
     assertThat(scenario.readStock(scenario.client)).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastResultOfIdleBucketSurvivesLossOfMajority(boolean restartsCluster) {
+    scenario.stopLoad();
+    WriteResult last = increment("last");
+    if (restartsCluster) {
+      scenario.cluster.getNodes().forEach(node -> node.cutPower(false));
+      scenario.cluster.getNodes().forEach(SimulatedNode::start);
+      scenario.cluster.awaitHealthy();
+    }
+    scenario.runMillis(1500);
+    List<SimulatedNode> followers = scenario.listFollowers();
+    SimulatedNode survivor = followers.getFirst();
+    scenario.cluster.partitionFromNodes(survivor);
+    // History then has a change that the survivor lacks, and replaces its log.
+    increment("lost");
+    scenario.runMillis(8000);
+    survivor.kill();
+
+    loseNodes(List.of(scenario.awaitLeader(), followers.getLast()));
+
+    assertThat(increment("last")).isEqualTo(last);
+    assertUnknownOutcome("lost");
+    assertThat(scenario.readStock(scenario.client)).isEqualTo(2);
   }
 
   @Test
