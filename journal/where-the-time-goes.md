@@ -1,0 +1,80 @@
+# Where the main job's time goes
+
+The job is sustained, so it has no finishing time. Its limit is a rate, and its phases are the stages of a request.
+
+## Sixty machines, release 0.3.0
+
+60 servers and 64 generators of 4 cores, and MinIO on 20 machines, with 60 million keys in memory, for 5 minutes. A server was paused for good at 90 s, and repaired from 150 s. The cluster carried 1.5M writes/s,
+300,000 lookups/s and 40 readers with no failed request and no violation. The hosts were noisy and the generator late, so the latencies are formally invalid. This run preceded the request trace.
+
+**The limit** is the same traffic between servers that do no work, measured just before and after.
+
+| Lookups, ms | p50 | p99 |
+|---|---|---|
+| No work, and no proof of leadership | 3.1 to 4.3 | 34 to 136 |
+| No work, with ReadIndex | 6.9 to 11.1 | 64 to 219 |
+| Lodestar, by minute | 12.9 to 15.5 | 85 to 272 |
+
+Writes took 34 ms, and 220 ms at p99.
+
+| A server's 4 cores before the fault | Median machine | 90% | Last |
+|---|---|---|---|
+| Lodestar, at 52 µs a write | 1.29 | 1.43 | 1.58 |
+| The network's tunnel and the kernel | 1.28 | 1.38 | 1.44 |
+| Stolen by the host | 0.20 | 0.67 | 0.94 |
+| Idle; waiting for the disk | 1.03; 0.05 | 1.19; 0.06 | 1.48; 0.07 |
+| Packets sent per second (11,600 without work) | 16,600 | 18,000 | 20,200 |
+| Its part of the repair was done after | 13 to 19 s | 25 to 29 s | 29 s |
+
+**Why the last were last.** The lookups' tail was mostly the network's. The readers' was Lodestar's own: deliveries were up to 27 s late, and 11 of 17 sudden rises followed the throttling of live streams that the [send window](send-window.md) has since replaced.
+The slowest request took 6.4 s, and was not traced.
+
+## Three nodes, with the trace and the paused background work
+
+20 million keys, 3 nodes of 4 cores and all checkers, for 5 minutes after 90 s of warm-up. Each column is one run, on its own VM, with under 1% stolen in every minute and no violation or failed request.
+To fit the disk, `wal.retained-size` was 1 GiB, `tiering.interval` 10 s and `history.plan-lifetime` 1 min. `history.base-min-changes` was 300,000, so that bases fall into the run. No index merge did.
+
+**The limit** is an estimated 8.7 µs of CPU time per write, summed from the costs of its packets, puts, encodings and Parquet. That is 1.4M writes/s on 12 cores, so these runs are five times slower.
+The [device](device-stalls.md#what-stands-in-the-way) allows about 300,000 at today's bytes per write.
+
+| | 255,000 writes/s | 280,000 writes/s |
+|---|---|---|
+| Write p99 of each minute, ms (limit 20) | **21**, 15, 15, 15, 15 | **26, 24, 30, 21**, 17 |
+| Lookup p99 of each minute, ms (limit 3) | **3.1**, 2.0, 1.9, 1.7, 1.8 | **3.3, 3.2, 3.6**, 2.9, 2.4 |
+
+| Mean ms at 255,000; 280,000 | Client | Network | Queue | Round | Fsync | Peers | Apply | Confirmation | Reply |
+|---|---|---|---|---|---|---|---|---|---|
+| Typical write | 0.7; 0.9 | 0.3; 0.4 | 0.1; 0.1 | 5.0; 5.3 | 1.1; 1.3 | 0.6; 0.8 | 0.4; 0.5 | | 0.5; 0.6 |
+| Slowest 1% of writes | 2.1; 1.9 | 0.8; 1.0 | 0.3; 1.2 | 8.4; **23.3** | 4.7; 4.5 | 1.2; 1.2 | 1.0; 1.7 | | 1.6; 3.4 |
+| Typical lookup | 0.15; 0.16 | 0.22; 0.26 | | | | | | 0.41; 0.49 | 0.01; 0.02 |
+| Slowest 1% of lookups | 0.6; 0.7 | 1.1; 1.5 | | | | | | 1.5; **2.1** | 0.1; 0.2 |
+
+| Threads, at 280,000 | Shards | Streams | WAL | Tiering | History | Index flushes | Compiler, collector, the rest | All |
+|---|---|---|---|---|---|---|---|---|
+| CPU µs per write | 16.9 | 3.4 | 2.3 | 2.2 | 1.1 | 1.0 | 1.4 | 28.3 |
+| Cores waited for | 0 | 0.41 | 0.52 | 0.50 | 0.22 | 0.42 | 0.45 | 2.5 |
+
+| A node's 4 cores, at 280,000 | Median | Last |
+|---|---|---|
+| Computing | 2.64 | 2.68 |
+| Idle; waiting for the disk | 1.10; 0.20 | 1.13; 0.21 |
+| Stolen | 0 | 0.01 |
+
+The one disk was 59% busy at 465 MB/s. Loopback carried 1.0 GB/s in 144,000 packets/s.
+
+**Why the last were last.** The three nodes are alike, so no machine is the tail. The six shards are 79% busy on average, and the slow writes wait for their round, not for the disk. The slow lookups wait for those same shards: in a socket,
+and for a follower's confirmation. Meanwhile the six other cores are half idle, and their threads still wait 2.5 cores' worth in run queues, because their work comes in bursts. So the next steps are to take the clients' sockets and the lookups
+off the shards, and to schedule bulk work in the process.
+
+## What the changes since 0.3.0 cost
+
+Alternating runs of 30 s at 300,000 writes/s on 4 million keys, with all files on tmpfs, at most 0.2% stolen, and the final scan and lookups off. All six met the limits. The build had the trace, deadlines, priorities, timed keys and the send window.
+
+| | 0.3.0 | With them |
+|---|---|---|
+| CPU µs per write | 26.4, 22.8, 20.7 | 22.1, 23.2, 21.7 |
+| Write p99, ms | 17.4, 14.1, 13.1 | 13.7, 14.4, 13.4 |
+| Lookup p99, ms | 2.7, 1.9, 1.6 | 1.8, 2.1, 1.7 |
+| Delivery p99, ms | 69, 63, 61 | 68, 70, 66 |
+
+The first run was the first on its VM. The other two pairs cost 1.6% and 4.6% more, which is within 0.3.0's own range, so these runs can neither confirm nor exclude the budget of 2%. Delivery is 5 to 7 ms later in those pairs.
