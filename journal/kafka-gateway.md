@@ -30,6 +30,8 @@ Each connection has a virtual thread and blocking sockets. Kafka's protocol hand
 Leader epochs do not suffice for a declared loss: with a reset policy, the Java consumer rewinds to the divergence and only logs that. OffsetForLeaderEpoch does not carry the consumer's offset, and its fetches do not carry its epoch. So the
 gateway answers truthfully, and also remembers per connection what it sent. A consumer that reconnects across the loss, with offsets of its own and a reset policy, is as unprotected as with Kafka.
 
+At first only fetches updated the epochs in a gateway's metadata. After a declared loss, a consumer that asked a gateway which did not serve its partition ignored the old epoch for good, and never fetched. Each request for a topic's metadata now refreshes its epochs in the background.
+
 An epoch above the bucket's comes from an earlier table. The gateway first answered as Kafka does, with no offset, on which the Java consumer applies its reset policy; it now answers with an error.
 
 Dropping a table deletes its readers. Keeping their names would change the controller's stored state, so a group without offsets is refused on a table whose name was reused. That also stops a new group once, which is the price of never restarting an old one silently.

@@ -20,6 +20,8 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.LocalGateway;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.Ports;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,6 +173,10 @@ class KafkaFaultIT {
       pollRecords(behind, 1);
       behind.pause(List.of(partition));
       waitUntilTiered(keptCount);
+      Polling.waitUntil(
+          "every gateway names the first epoch",
+          TIMEOUT,
+          () -> fetchLeaderEpochs("stock").equals(List.of(0, 0)));
       fixture.cluster.stopBlobStore();
       fixture.cluster.stopNode(3);
       IntStream.range(100, 105).forEach(id -> table.upsertRow(Row.of("id", id)));
@@ -178,6 +186,11 @@ class KafkaFaultIT {
       Table recovered = fixture.client.openTable("stock");
       IntStream.range(200, 210).forEach(id -> recovered.upsertRow(Row.of("id", id)));
 
+      // A consumer ignores metadata that is older than its group's offset, and then cannot fetch.
+      Polling.waitUntil(
+          "every gateway names a new epoch, although only one serves the partition",
+          TIMEOUT,
+          () -> fetchLeaderEpochs("stock").stream().allMatch(epoch -> epoch > 0));
       assertGroupStopsUntilReset(recovered, keptCount);
       assertThatThrownBy(() -> ahead.poll(TIMEOUT))
           .hasMessageContaining(KafkaGatewayIT.INVALID_POSITION);
@@ -206,6 +219,28 @@ class KafkaFaultIT {
       member.subscribe(List.of("stock"));
       assertThat(pollRecords(member, 10).getFirst().key()).isEqualTo("{\"id\":200}");
     }
+  }
+
+  /** Returns the epoch of partition 0 in each gateway's metadata, or -1 after an error. */
+  private List<Integer> fetchLeaderEpochs(String topic) {
+    var request =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+    List<Integer> epochs = new ArrayList<>();
+    for (LocalGateway gateway : fixture.gateways) {
+      try (var connection = new RawConnection(gateway.getAddress())) {
+        var partitions =
+            connection
+                .call(request, 8, MetadataResponseData.class)
+                .topics()
+                .find(topic)
+                .partitions();
+        epochs.add(partitions.isEmpty() ? -1 : partitions.getFirst().leaderEpoch());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return epochs;
   }
 
   private void waitUntilTiered(int offset) {

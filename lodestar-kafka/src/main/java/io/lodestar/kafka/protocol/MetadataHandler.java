@@ -138,7 +138,10 @@ final class MetadataHandler {
     throw Errors.UNKNOWN_TOPIC_ID.exception();
   }
 
-  /** Fetches keep the known epochs current: a consumer with an older one is fenced. */
+  /**
+   * Waits only for the unknown epochs. A consumer that knows a newer one than it gets asks again,
+   * and cannot fetch until then, so each request also refreshes the others.
+   */
   private static void loadEpochs(TableSource source) {
     List<Integer> buckets =
         IntStream.range(0, source.getInfo().bucketCount())
@@ -149,6 +152,7 @@ final class MetadataHandler {
       if (!buckets.isEmpty()) {
         source.findEnds(buckets);
       }
+      source.refreshEpochs();
     } catch (LodestarException e) {
       throw TopicDirectory.convertFailure(e);
     }

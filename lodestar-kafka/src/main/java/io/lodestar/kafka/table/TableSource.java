@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ public final class TableSource {
   private final TableContext context;
   private final OffsetFinder finder;
   private final Map<Integer, Integer> knownEpochs = new ConcurrentHashMap<>();
+
+  private CompletableFuture<?> epochRefresh = CompletableFuture.completedFuture(Map.of());
 
   public TableSource(Table table) {
     context = ClientInternals.getContext(table);
@@ -60,6 +63,13 @@ public final class TableSource {
   /** Returns the newest epoch that a leader has reported, or {@link EpochOffset#UNKNOWN_EPOCH}. */
   public int getKnownEpoch(int bucket) {
     return knownEpochs.getOrDefault(bucket, EpochOffset.UNKNOWN_EPOCH);
+  }
+
+  /** Starts to update the known epochs of all buckets, unless that is in progress. */
+  public synchronized void refreshEpochs() {
+    if (epochRefresh.isDone()) {
+      epochRefresh = findEndsAsync(IntStream.range(0, getInfo().bucketCount()).boxed().toList());
+    }
   }
 
   /** Returns the ends of those {@code buckets} whose leader answers within two seconds. */
