@@ -35,6 +35,8 @@ Holes in the first design, and what closes them:
 - An edited offset with the old term would be refused after an ordinary election. The text stores each term with its offset, and the parser drops it if they differ.
 - A replica that is behind the reader would report its own last term for the reader's offset. It sends terms only once it has reached that offset.
 - A stream must not learn a term from an epoch that it has not verified, so the terms follow the event that names the epoch.
+- A sole replica that runs on an older disk starts no epoch, so a scan compares the terms of tiered offsets too: with history's, or else with the leader's. Requiring that leader would make old data unreadable in an outage.
+- HTTP clients were told to edit offsets, which drops the term. Resuming from the last position line and skipping by offset is no safer, because the skipped changes may be other ones. So the Python example compares them.
 
 At first a position beyond an epoch's start was refused even with the right term. In a run of the promise check, that failed a follower and the named reader after a declared loss that had lost nothing:
 the survivors had rebooted, and could not prove their logs complete. Equal terms prove the position by themselves, so such readers now continue.

@@ -2,6 +2,7 @@
 """Looks up rows and reads a change stream over Lodestar's HTTP API, with the standard library."""
 
 import argparse
+import copy
 import http.client
 import itertools
 import json
@@ -53,23 +54,38 @@ class Table:
         """Yields each change once, in each bucket's offset order, across node failures.
 
         start is earliest, latest, an ISO 8601 time, a position or BUCKET:OFFSET,...
+        Raises ValueError if the table has lost a change that was already yielded.
         """
-        # Besides the offsets by bucket, a position has elements for the table and the epochs.
-        elements: dict[str, str] = {}
+        # An edited position loses its terms, so a stream resumes from the last position line.
+        position = start
+        # The changes that were yielded after that position, by bucket and offset.
+        yielded: dict[tuple[int, int], JsonObject] = {}
         while True:
-            position = ",".join(f"{key}:{value}" for key, value in elements.items())
-            query = {"from": position or start, "follow": str(follow).lower()}
+            query = {"from": position, "follow": str(follow).lower()}
+            expected_repeats = set(yielded)
             try:
                 with self._send_request("changes?" + urllib.parse.urlencode(query)) as response:
                     for record in read_json_lines(response):
                         self.failure_count = 0
                         if "position" in record:
-                            pairs = record["position"].split(",")
-                            elements = dict(pair.split(":") for pair in pairs)
-                        else:
-                            elements[str(record["bucket"])] = str(record["offset"] + 1)
+                            position = record["position"]
+                            yielded = {key: yielded[key] for key in expected_repeats}
+                            continue
+                        key = (record["bucket"], record["offset"])
+                        if key not in expected_repeats:
+                            yielded[key] = copy.deepcopy(record)
                             yield record
-                    return
+                        elif has_same_values(yielded[key], record):
+                            expected_repeats.remove(key)
+                        else:
+                            raise ValueError(
+                                f"bucket {key[0]} has another change at offset {key[1]}"
+                                " than the one already read"
+                            )
+                if expected_repeats:
+                    bucket, offset = min(expected_repeats)
+                    raise ValueError(f"bucket {bucket} no longer has the change at offset {offset}")
+                return
             except (OSError, http.client.HTTPException) as error:
                 self._switch_node(error)
 
@@ -90,6 +106,13 @@ class Table:
             raise error
         self.node_url = next(self.node_urls)
         time.sleep(0.5)
+
+
+def has_same_values(first: object, second: object) -> bool:
+    """Compares JSON values. Ignores a field that only one has, such as a column added since."""
+    if isinstance(first, dict) and isinstance(second, dict):
+        return all(has_same_values(first[name], second[name]) for name in first.keys() & second)
+    return first == second
 
 
 def read_json_lines(response: http.client.HTTPResponse) -> Iterator[JsonObject]:

@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.client.internal.stream.BucketStatus;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.history.HistoryRpcs.HistoryOffsets;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BucketsCommandTest {
   private static final HistoryOffsets HISTORY =
-      new HistoryOffsets(new long[] {0}, new long[] {70}, EpochHistory.EMPTY);
+      new HistoryOffsets(new long[] {0}, new long[] {70}, EpochHistory.EMPTY, Map.of());
 
   @Test
   void takesTieredOffsetOfRestartedLeaderFromHistory() {

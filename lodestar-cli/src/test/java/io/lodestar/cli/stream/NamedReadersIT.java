@@ -138,6 +138,9 @@ class NamedReadersIT {
           List.of(TablePosition.parse("0:4"), readers.findOffsets("job").withOffset(0, 4))) {
         assertThatThrownBy(() -> readers.commitOffsets("job", offsets)).hasMessage(expected);
       }
+      TablePosition future = readers.findOffsets("job").withOffset(0, 4).withEpochs(Map.of(0, 7));
+      assertThatThrownBy(() -> readers.commitOffsets("job", future))
+          .hasMessage("the position is from epoch 7 of bucket 0, which is only in epoch 0");
       CliRun run =
           CliRun.run(
               "",

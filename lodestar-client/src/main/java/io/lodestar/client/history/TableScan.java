@@ -230,7 +230,7 @@ public final class TableScan {
   }
 
   /**
-   * Asks the leaders only about offsets beyond cold history, so a scan of old data needs none of
+   * Requires the leaders only for offsets beyond cold history, so a scan of old data needs none of
    * them.
    */
   private static TablePosition checkEndOffsets(
@@ -276,6 +276,8 @@ public final class TableScan {
     TablePosition result = PositionVerifier.verifyScanEnd(table, verified, history.epochs());
     List<Integer> coldBuckets = new ArrayList<>(result.getBuckets());
     coldBuckets.removeAll(Set.copyOf(hotBuckets));
-    return result.merge(PositionVerifier.markPublished(result.selectBuckets(coldBuckets)));
+    TablePosition coldEnd = result.selectBuckets(coldBuckets);
+    PositionVerifier.verifyTieredTerms(table, coldEnd, history.terms());
+    return result.merge(PositionVerifier.markPublished(coldEnd));
   }
 }

@@ -57,8 +57,12 @@ public final class HistoryRpcs {
   /** Every row is in one range, and a split has at most one range of a bucket. */
   public record SplitResponse(List<List<VersionRange>> splits) {}
 
-  /** The bounds of cold history, indexed by bucket, and its epochs. */
-  public record HistoryOffsets(long[] earliestOffsets, long[] tieredOffsets, EpochHistory epochs) {}
+  /** The bounds of cold history, indexed by bucket, its epochs, and each bucket's last terms. */
+  public record HistoryOffsets(
+      long[] earliestOffsets,
+      long[] tieredOffsets,
+      EpochHistory epochs,
+      Map<Integer, TermLog> terms) {}
 
   public static final RpcMethod<TableReference, HistoryOffsets> GET_OFFSETS =
       declare("history.getOffsets", TableReference.class, HistoryOffsets.class);

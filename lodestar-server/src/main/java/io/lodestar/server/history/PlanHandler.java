@@ -1,6 +1,7 @@
 package io.lodestar.server.history;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryPlan;
@@ -17,6 +18,7 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.plan.Planner;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.history.plan.ScanSplitter;
@@ -59,7 +61,8 @@ final class PlanHandler {
                     new HistoryOffsets(
                         index.getHead().earliestOffsets(),
                         index.getHead().tiered().offsets(),
-                        index.getHead().listEpochs())));
+                        index.getHead().listEpochs(),
+                        Maps.transformValues(index.getHead().tiered().logs(), LogSummary::terms))));
     server.register(
         HistoryRpcs.PLAN_CHANGES,
         (request, context) ->

@@ -112,6 +112,40 @@ public final class PositionVerifier {
   }
 
   /**
+   * Throws if another term wrote the last change of {@code position}, whose offsets are in history.
+   * A term that precedes {@code historyTerms} is compared with its leader's, if that answers.
+   */
+  public static void verifyTieredTerms(
+      TableContext table, TablePosition position, Map<Integer, TermLog> historyTerms) {
+    List<Integer> undecidedBuckets = new ArrayList<>();
+    position
+        .getTerms()
+        .forEach(
+            (bucket, term) -> {
+              long offset = position.getOffset(bucket);
+              int historyTerm = historyTerms.getOrDefault(bucket, TermLog.EMPTY).findId(offset);
+              checkTerm(bucket, offset, term, historyTerm);
+              if (TermLog.isKnown(term) && !TermLog.isKnown(historyTerm)) {
+                undecidedBuckets.add(bucket);
+              }
+            });
+    if (undecidedBuckets.isEmpty()) {
+      return;
+    }
+    TablePosition undecided = position.selectBuckets(undecidedBuckets);
+    table
+        .getClient()
+        .await(() -> queryLeaders(table, undecided, List.of()))
+        .forEach(
+            (bucket, answer) ->
+                checkTerm(
+                    bucket,
+                    undecided.getOffset(bucket),
+                    undecided.getTerms().getOrDefault(bucket, TermLog.UNKNOWN),
+                    answer.term()));
+  }
+
+  /**
    * Binds {@code start} to the table, and gives the offsets without an epoch their leader's, if it
    * answers.
    */
@@ -145,6 +179,7 @@ public final class PositionVerifier {
               Map<Integer, Integer> terms = new TreeMap<>(position.getTerms());
               answers.forEach(
                   (bucket, answer) -> {
+                    checkEpochExists(epochs.getOrDefault(bucket, answer.epoch()), answer);
                     checkNotBeyondEnd(position, answer);
                     if (epochs.computeIfAbsent(bucket, unused -> answer.epoch())
                         == answer.epoch()) {
@@ -216,7 +251,7 @@ public final class PositionVerifier {
             });
   }
 
-  /** A stream verifies an offset of another epoch when it resumes. */
+  /** A stream verifies an offset of an earlier epoch when it resumes. */
   private static void checkNotBeyondEnd(TablePosition position, BucketOffsets end) {
     long offset = position.getOffset(end.bucket());
     if (position.getEpochs().getOrDefault(end.bucket(), end.epoch()) == end.epoch()
@@ -254,16 +289,20 @@ public final class PositionVerifier {
         .thenApply(history -> result.merge(verifyInHistory(info, undecided, history.epochs())));
   }
 
-  private static void checkAnswer(TablePosition position, int epoch, BucketOffsets answer) {
-    int bucket = answer.bucket();
-    long offset = position.getOffset(bucket);
+  private static void checkEpochExists(int epoch, BucketOffsets answer) {
     if (epoch > answer.epoch()) {
       throw new LodestarException(
           ErrorCode.FAILED_PRECONDITION,
           String.format(
               "the position is from epoch %d of bucket %d, which is only in epoch %d",
-              epoch, bucket, answer.epoch()));
+              epoch, answer.bucket(), answer.epoch()));
     }
+  }
+
+  private static void checkAnswer(TablePosition position, int epoch, BucketOffsets answer) {
+    int bucket = answer.bucket();
+    long offset = position.getOffset(bucket);
+    checkEpochExists(epoch, answer);
     if (hasSameTerm(position, answer)) {
       return;
     }
