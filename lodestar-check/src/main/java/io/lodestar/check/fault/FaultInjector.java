@@ -3,6 +3,7 @@ package io.lodestar.check.fault;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import io.lodestar.check.event.Event.ClocksCorrected;
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.Event.Fault;
 import io.lodestar.check.event.Event.WrongClockMajority;
@@ -178,6 +179,7 @@ public final class FaultInjector {
         log.addEvent(new WrongClockMajority(log.getNanos()));
         shiftClocks(nodeIds, true);
         shiftClocks(nodeIds, false);
+        log.addEvent(new ClocksCorrected(log.getNanos()));
       }
       case CONFIRM_DISK, LOSE_NODE -> {
         List<Integer> survivorIds = nodeIds.subList(1, nodeIds.size());

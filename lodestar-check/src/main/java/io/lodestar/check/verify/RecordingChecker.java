@@ -3,7 +3,11 @@ package io.lodestar.check.verify;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.lodestar.check.event.Event;
+import io.lodestar.check.event.Event.ClocksCorrected;
 import io.lodestar.check.event.Event.DeclaredLoss;
 import io.lodestar.check.event.Event.Delivery;
 import io.lodestar.check.event.Event.EarliestOffset;
@@ -40,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs all checks on a recording. The changelog that was read last is their reference. */
 public final class RecordingChecker {
+  /** The time for nodes to compare their corrected clocks, and for earlier refusals to arrive. */
+  private static final Duration CLOCK_RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration MAX_HISTORY_LAG = Duration.ofMinutes(5);
 
   private final List<Event> events;
@@ -67,8 +74,9 @@ public final class RecordingChecker {
         EventLog.FORMAT_VERSION);
     var report = new Report();
     var epochRefusals = new EpochRefusals(events);
+    RangeSet<Long> wrongClockPeriods = findWrongClockPeriods(events);
     selectEvents(events, Failure.class)
-        .forEach(failure -> checkFailure(failure, events, epochRefusals, report));
+        .forEach(failure -> checkFailure(failure, wrongClockPeriods, epochRefusals, report));
     ReusedNameChecker.checkEvents(events, report);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
@@ -86,11 +94,14 @@ public final class RecordingChecker {
   }
 
   private static void checkFailure(
-      Failure failure, List<Event> events, EpochRefusals epochRefusals, Report report) {
+      Failure failure,
+      RangeSet<Long> wrongClockPeriods,
+      EpochRefusals epochRefusals,
+      Report report) {
     boolean expected =
         failure.message().contains(Failure.NEW_EPOCH_MESSAGE)
             ? epochRefusals.isJustified(failure)
-            : failure.expected() || isKeyRefusalOfWrongClocks(failure, events);
+            : failure.expected() || isKeyRefusalOfWrongClocks(failure, wrongClockPeriods);
     if (expected) {
       report.incrementCount(
           "unavailable: "
@@ -108,11 +119,23 @@ public final class RecordingChecker {
     }
   }
 
-  /** A majority of clocks that is behind makes a right idempotency key seem to be ahead. */
-  private static boolean isKeyRefusalOfWrongClocks(Failure failure, List<Event> events) {
-    return failure.message().contains("over a minute ahead of the cluster time")
-        && selectEvents(events, WrongClockMajority.class)
-            .anyMatch(wrong -> wrong.startNanos() <= failure.endNanos());
+  /** Returns the times at which a correct idempotency key may seem ahead of the cluster time. */
+  private static RangeSet<Long> findWrongClockPeriods(List<Event> events) {
+    RangeSet<Long> periods = TreeRangeSet.create();
+    for (Event event : events) {
+      if (event instanceof WrongClockMajority wrong) {
+        periods.add(Range.atLeast(wrong.startNanos()));
+      } else if (event instanceof ClocksCorrected corrected) {
+        periods.remove(Range.greaterThan(corrected.endNanos() + CLOCK_RECOVERY_TIMEOUT.toNanos()));
+      }
+    }
+    return periods;
+  }
+
+  private static boolean isKeyRefusalOfWrongClocks(
+      Failure failure, RangeSet<Long> wrongClockPeriods) {
+    return wrongClockPeriods.contains(failure.endNanos())
+        && failure.message().contains("over a minute ahead of the cluster time");
   }
 
   /** Returns null if the changelog cannot serve as the reference. */
@@ -177,7 +200,7 @@ public final class RecordingChecker {
         case WrongClockMajority _ -> times.allowWrongTimes();
         case Fault fault ->
             report.incrementCount("faults: " + fault.description().replaceAll(" .*", ""));
-        case Header _, DeclaredLoss _, Failure _, Trailer _, TableEvent _ -> {}
+        case Header _, ClocksCorrected _, DeclaredLoss _, Failure _, Trailer _, TableEvent _ -> {}
       }
     }
     linearizability.forEach(LinearizabilityChecker::checkRequests);

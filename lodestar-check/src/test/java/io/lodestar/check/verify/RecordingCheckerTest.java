@@ -3,6 +3,7 @@ package io.lodestar.check.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.check.event.Event;
+import io.lodestar.check.event.Event.ClocksCorrected;
 import io.lodestar.check.event.Event.DeclaredLoss;
 import io.lodestar.check.event.Event.Delivery;
 import io.lodestar.check.event.Event.EarliestOffset;
@@ -310,6 +311,23 @@ class RecordingCheckerTest {
   void detectsKeyThatIsRefusedAsAheadBeforeTheClocksAreWrong() {
     events.add(new Failure("java", 1, false, "over a minute ahead of the cluster time"));
     events.add(new WrongClockMajority(2));
+    assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
+  }
+
+  @Test
+  void acceptsKeyThatIsRefusedAsAheadWhileTheClocksAreWrong() {
+    events.add(new WrongClockMajority(1));
+    events.add(new Failure("java", 2, false, "over a minute ahead of the cluster time"));
+    events.add(new ClocksCorrected(3));
+    assertViolated();
+  }
+
+  @Test
+  void detectsKeyThatIsRefusedAsAheadAfterTheClocksHaveRecovered() {
+    events.add(new WrongClockMajority(1));
+    events.add(new ClocksCorrected(2));
+    events.add(
+        new Failure("java", 31_000_000_000L, false, "over a minute ahead of the cluster time"));
     assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
   }
 

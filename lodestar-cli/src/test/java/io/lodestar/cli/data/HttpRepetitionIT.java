@@ -223,6 +223,19 @@ class HttpRepetitionIT {
   }
 
   @Test
+  void timestampWithNanosecondsGetsStatus400AndWritesNothing() throws Exception {
+    startCluster(1, "10m");
+    String write =
+        "{\"op\":\"update\",\"key\":{\"id\":2},\"set\":{\"created\":\"2026-01-01T00:00:00.123456789Z\"}}";
+
+    assertThat(postWrite("write", "single", write))
+        .contains("HTTP/1.1 400", "more precise than microseconds");
+    assertThat(postWrite("multi-write", "multiple", "[" + write + "," + INCREMENT + "]"))
+        .contains("HTTP/1.1 400", "more precise than microseconds");
+    assertThat(postWrite("write", "single", write.replace("789Z", "Z"))).contains("\"offset\":0");
+  }
+
+  @Test
   void keyAppliesOnceAcrossWriteAndMultiWrite() throws Exception {
     startCluster(1, "10m");
     String increments = "[" + INCREMENT + "]";

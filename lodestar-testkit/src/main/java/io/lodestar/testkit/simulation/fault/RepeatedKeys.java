@@ -71,8 +71,7 @@ final class RepeatedKeys {
     if (!offset.isZero()) {
       simulation.schedule(Duration.ofSeconds(2), () -> setAllClockOffsets(offset));
     }
-    boolean hasClockJumps = kinds.contains(FaultKind.CLOCK_JUMP);
-    keyedLoad.setClocksMayBeBehind(offset.isNegative() || hasClockJumps);
+    keyedLoad.setClocksMayBeBehind(offset.isNegative());
     simulation.runFor(Duration.ofSeconds(random.nextInt(3, 10)));
     setAllClockOffsets(Duration.ZERO);
     faults.stop();
@@ -96,7 +95,7 @@ final class RepeatedKeys {
     keyedLoad.verify();
     if (random.nextInt(4) == 0) {
       simulation.runFor(Duration.ofMillis(KeyIdentity.MAX_LEAD_MILLIS).plusSeconds(1));
-      if (offset.isPositive() || hasClockJumps) {
+      if (offset.isPositive()) {
         // A loss sets the horizon from the log's timestamps, which never go back.
         keyedLoad.resetHorizons();
       }

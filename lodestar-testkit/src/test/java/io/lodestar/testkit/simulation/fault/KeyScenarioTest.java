@@ -121,6 +121,25 @@ class KeyScenarioTest {
   }
 
   @Test
+  void differentWriteWithSameKeyIsRefusedBeforeAndAfterCommit() {
+    String key = keys.getKey("shared");
+    Write otherWrite = Write.update(Row.of(ID, 1L), TOTAL.addValue(2L));
+    var expected = new WriteResult.Applied(0, KEY_COUNT);
+
+    // Both are sent at once, so that the second finds the first uncommitted.
+    CompletableFuture<WriteResult> first = table.writeAsync(INCREMENT, key);
+    CompletableFuture<WriteResult> second = table.writeAsync(otherWrite, key);
+
+    assertThatThrownBy(() -> await(second))
+        .hasStackTraceContaining("already used for a different write");
+    assertThat(await(first)).isEqualTo(expected);
+    assertThatThrownBy(() -> await(table.writeAsync(otherWrite, key)))
+        .hasStackTraceContaining("already used for a different write");
+    assertThat(increment(key)).isEqualTo(expected);
+    assertThat(increment(keys.getKey("last"))).isEqualTo(new WriteResult.Applied(0, KEY_COUNT + 1));
+  }
+
+  @Test
   void keysWithEqualAndUnorderedTimesApplyOnceAcrossRestart() {
     List<String> mixedKeys =
         IntStream.range(0, KEY_COUNT)
