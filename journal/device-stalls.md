@@ -47,8 +47,8 @@ The limit itself works in slices of about 100 ms. The first two builds alternate
 | Pauses of up to 100 ms | 1,131; and a run with 26% stolen, discarded | 1,573 |
 | Pauses of up to 500 ms (chosen) | 54; 78 | 78; 97 |
 
-On the unlimited device, the only alternating pair had 3.5% and 18% of its CPU time stolen, and shows nothing. In the two later [runs of five minutes](where-the-time-goes.md), at about 450 MB/s, the slowest 1% of writes waited 4.5 and 4.7 ms for their fsync.
-An earlier run at 280,000 writes/s had 295 ms, but on another host and with 3% stolen.
+On the unlimited device, the only alternating pair had 3.5% and 18% of its CPU time stolen, and shows nothing. In three later [runs of five minutes](where-the-time-goes.md), each on another VM, the slowest 1% of writes waited 4.5, 4.7 and **107 ms** for their fsync.
+The last wrote only 394 MB/s. So the change shortens the queue in a stall, but does not hold the write limit on every device. A run before it, at 280,000 writes/s, had 295 ms, with 3% stolen.
 
 ## What failed
 

@@ -587,3 +587,12 @@ and the asynchronous one 199k, 159k and 165k.
 
 The cores were not reserved, and the load average was 14 to 32. CSV misses its target, and gave **213k to 219k** in three later runs. The file
 is searched for its dialect and its decimal separator, unless `--dialect` and `--decimal-separator` name them ([journal](ambiguous-input.md#import-throughput)).
+
+## The main job in release 0.3.0
+
+Ten minutes each, with `wal.retained-size=2GiB`. They included compactions but no base, and only the second an index merge. Neither had a violation or a failed request. History lag was at most 42 s, and a write put 1,710 to 1,770 B on the disk.
+
+| Writes/s | Stolen | Minutes that count; of those, within the limits | Write p99, ms | Lookup p99; p99.9, ms | Delivery p99, ms | Server cores used |
+|---|---|---|---|---|---|---|
+| 250,000 | 0.8% | 9; 8 | 16 | 2.8; 6.2 | 61 | 5.8 |
+| 250,000 | 3.4% | 2; 1 | 23 | 5.1; 9.9 | 68 | 6.3 |

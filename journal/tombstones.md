@@ -12,3 +12,5 @@ Flushed ones start no merge while they are a small share of the bucket.
 
 The cost is counted in rows: those of the bucket, the shard's unflushed ones, and a minimum of 100,000 for the fsyncs. A queue that deletes its rows all the time therefore cannot make its shard flush continuously.
 In a bucket of 250 million rows, the 1.5 million tombstones go after about 170 scans (computed).
+
+In one run on a busy machine, the first 21 reads of that page had a median of 50 ms over HTTP, against 5 ms for a bucket key without deletes. Reads after the merge were not timed.

@@ -42,6 +42,8 @@ The [device](device-stalls.md#what-stands-in-the-way) allows about 300,000 at to
 | Write p99 of each minute, ms (limit 20) | **21**, 15, 15, 15, 15 | **26, 24, 30, 21**, 17 |
 | Lookup p99 of each minute, ms (limit 3) | **3.1**, 2.0, 1.9, 1.7, 1.8 | **3.3, 3.2, 3.6**, 2.9, 2.4 |
 
+A third run, at 250,000 writes/s, had a slower disk and missed the write limit in every minute, with 40 to 145 ms. Its slowest 1% of writes spent 107 of 126 ms in the leader's fsync. Its lookups met their limits.
+
 | Mean ms at 255,000; 280,000 | Client | Network | Queue | Round | Fsync | Peers | Apply | Confirmation | Reply |
 |---|---|---|---|---|---|---|---|---|---|
 | Typical write | 0.7; 0.9 | 0.3; 0.4 | 0.1; 0.1 | 5.0; 5.3 | 1.1; 1.3 | 0.6; 0.8 | 0.4; 0.5 | | 0.5; 0.6 |
