@@ -25,4 +25,4 @@ a deletion two. With a directory each costs two `stat` calls, because a volume c
 
 ## Copies
 
-A complete but outdated copy of the store has the identity too. That [lost data](bug-outdated-store-takes-commits.md), and led to generations.
+A complete but outdated copy of the store has the identity too. That [lost data](bugs/outdated-store-takes-commits.md), and led to generations.

@@ -4,7 +4,7 @@
 
 Up to 0.3.0, the first seed created a cluster when it found none. An empty disk after a failure looks exactly like a first start, so each fix added evidence:
 a registry in the blob store, announcements by the members every 250 ms, 2 s of listening, 5 s for the listing, 10 s for former peers, and a vote on whether
-enough addresses matched. Four bugs remained, each with a test. In [three](bug-sole-seed-creates-second-cluster.md) of them the node's inputs equal those of a documented first start or restore,
+enough addresses matched. Four bugs remained, each with a test. In [three](bugs/sole-seed-creates-second-cluster.md) of them the node's inputs equal those of a documented first start or restore,
 so no further evidence could end them.
 
 ## Options

@@ -52,4 +52,4 @@ Of the 40 seeds below 500 that cut links, none fails on commit `76b51a0`. With o
 
 Three of 2,560 later seeds (12000670, 12010365 and 12029267 on `55e3ce0`) exceeded the lag limit. All had `tiering.size=4KiB`, rows of up to 3 kB and the highest
 write rate, so each file held about three rows and cost two calls to the controller. That is about the throughput limit of tiering, and a cut node link can lower it.
-The limit on the lag was 14.2 s. The three seeds reached 22.1, 15.8 and 15.9 s with their cuts, and 4.9, 0.4 and 17.2 s without. For a time these seeds used files of at least 32 KiB, until [the cause was fixed](bug-small-files-exceed-lag.md).
+The limit on the lag was 14.2 s. The three seeds reached 22.1, 15.8 and 15.9 s with their cuts, and 4.9, 0.4 and 17.2 s without. For a time these seeds used files of at least 32 KiB, until [the cause was fixed](bugs/small-files-exceed-lag.md).

@@ -5,10 +5,10 @@ From a reading of every call that drops, resets, truncates or unlinks in the ser
 
 | What | Where | Evidence |
 |---|---|---|
-| The log and index of a replica that moved away | `Shard.updateMetadata`, `removeOrphans` | A committed placement without this node, which the controller writes after the group has reached its new voters. It is at least as new as any that the node has acted on ([fixed](bug-damaged-metadata-deletes-replicas.md)). |
+| The log and index of a replica that moved away | `Shard.updateMetadata`, `removeOrphans` | A committed placement without this node, which the controller writes after the group has reached its new voters. It is at least as new as any that the node has acted on ([fixed](bugs/damaged-metadata-deletes-replicas.md)). |
 | The controller's log | `ControllerReplica.updatePlacement` | The same |
 | The replicas of a removed table | `Shard.removeStorage` | Committed metadata that has passed the table's id and lacks it. An older version cannot say so wrongly. |
-| A tombstone | `StoredGroups.openLog` | A placement that hosts the group here again. The new replica recovers, and says that it [has forgotten](bug-readded-replicas-elect-stale-leader.md) configurations. |
+| A tombstone | `StoredGroups.openLog` | A placement that hosts the group here again. The new replica recovers, and says that it [has forgotten](bugs/readded-replicas-elect-stale-leader.md) configurations. |
 | A log's suffix, or all of it for a snapshot | `ReplicaState` | A current leader's conflicting entry or snapshot. A committed entry halts the node instead. |
 | An empty log, for a new one | `RaftReplica`, `LogReplacement` | A group that has never had a leader; or a declared loss, and every survivor's answer that it never had a log |
 | A group with unreadable records | `WalRecovery` | A wrong checksum or a missing segment. The replica then counts as having lost data. |

@@ -53,7 +53,7 @@ The proof has three parts:
   sides: otherwise a host of a move that was cancelled before the loss blocks the survivor for ever.
 
 Such a host can still ask a survivor that already knows of some lost node, which then
-[waits for its tombstone](bug-cancelled-move-blocks-new-log.md).
+[waits for its tombstone](bugs/cancelled-move-blocks-new-log.md).
 
 The lost log's term and epoch are unknown. History refuses ranges from an older epoch, and a former
 member that was down could return with a higher term, so both skip 10,000 for each lost node. The

@@ -24,7 +24,7 @@ The sink admits updates only through plans in which every retraction finds its r
 
 ## Wrong guesses
 
-- A materializer after a union seemed sufficient. That of merged statements [is not](bug-flink-merged-statements-share-upsert-key.md).
+- A materializer after a union seemed sufficient. That of merged statements [is not](bugs/flink-merged-statements-share-upsert-key.md).
 - A compiled plan does not tell the sink its changelog mode, so jobs with only inserts would have needed checkpoints. The mode is in the sink's lineage.
 - Descriptions do not escape a quote in a literal. A filter on `'O''Brien'` could hide a call of `NOW()`, or be refused without one. The parser now ends a literal by what follows the quote.
 - A processing-time window can have no `PROCTIME()` in any description. The sink recognizes it by the missing event-time column.
@@ -39,7 +39,7 @@ and shuffles without aligned checkpoints or with `sink.buffering` = `retractions
 
 `RandomQueryIT` now draws unions and statement sets. It follows the advice of each refusal, and the query that remains must run and equal its batch result.
 Of seeds 2000 to 2099, 97 passed at first, and none gave a wrong table. The other three were faults of the test, and pass since: state beyond the 5 MiB of in-memory checkpoints,
-`ON CONFLICT` on an empty branch, and [Flink's fault with null timestamps](bug-flink-null-timestamp-fails-planning.md).
+`ON CONFLICT` on an empty branch, and [Flink's fault with null timestamps](bugs/flink-null-timestamp-fails-planning.md).
 48 of the 97 had at least one refusal, 47 a union, and 45 a statement set.
 Of seeds 3000 to 3099, run after the last change to the connector, 99 passed: 62 with a refusal, 50 with a union and 40 with a statement set.
 Seed 3006 drew a window with a constant group key, on which Flink's planner fails an assertion with the `datagen` connector too. The test now checks that, and draws another query.

@@ -41,8 +41,8 @@ The three servers of the last run also started with 0 bytes free, from their spa
 ## A leader that could not apply its first entry
 
 In seed 9406381, one of 24,000, all three disks were full. The only electable replica had a full write buffer and a failing flush, so it applied nothing, not even its term's first entry. It therefore never served or tiered,
-and no follower was ready to take over. Such a leader now applies up to 256 KiB per bucket beyond the buffer. A longer backlog [bypasses the index](bug-full-disks-block-new-leader.md). Handing over to a follower that lives on its reserve was not built.
+and no follower was ready to take over. Such a leader now applies up to 256 KiB per bucket beyond the buffer. A longer backlog [bypasses the index](bugs/full-disks-block-new-leader.md). Handing over to a follower that lives on its reserve was not built.
 
 ## A new leader with a backlog
 
-A new leader used to tier nothing until its term's first entry had committed, and the controller's snapshots could use up its reserve. Both are [fixed](bug-full-disks-block-new-leader.md).
+A new leader used to tier nothing until its term's first entry had committed, and the controller's snapshots could use up its reserve. Both are [fixed](bugs/full-disks-block-new-leader.md).

@@ -47,6 +47,6 @@ With warm JVMs, each pinned to one core of that busy machine, the cluster made a
 | The control loop and the planner | 17% |
 | History's requests and commits | 14 to 17% |
 
-After a restart of all nodes it is worse: the compiler takes a third of the core for minutes, and the leader alone makes ten requests for each table. See [the open bug](bug-one-core-nodes-exceed-history-lag.md).
+After a restart of all nodes it is worse: the compiler takes a third of the core for minutes, and the leader alone makes ten requests for each table. See [the open bug](bugs/one-core-nodes-exceed-history-lag.md).
 
 A commit in progress still starts again after an election; only the recovery before it is gone. So `LinkTimeout` stays.

@@ -56,7 +56,7 @@ In other programs, which the test avoids:
 |---|---|---|
 | Flink 2.3 | With Arabic digits as the default, jobs fail to parse Flink's own memory sizes. | Runs Flink with ASCII digits |
 | Flink 2.3 | The conversion to `LocalDate` throws on extreme dates. | Collects `RowData` |
-| DuckDB 1.5 | Parquet dictionaries merge -0.0 with 0.0. | Exported without them, as [`sql` now does](bug-sql-casts-values.md) |
-| PyIceberg 0.11 | `null != x` is true in a file that lacks the column. | Added `IS NOT NULL`, until [the package evaluated filters](bug-python-row-filter-wrong-rows.md) |
+| DuckDB 1.5 | Parquet dictionaries merge -0.0 with 0.0. | Exported without them, as [`sql` now does](bugs/sql-casts-values.md) |
+| PyIceberg 0.11 | `null != x` is true in a file that lacks the column. | Added `IS NOT NULL`, until [the package evaluated filters](bugs/python-row-filter-wrong-rows.md) |
 
 The test injects no faults, reads only while storage is at rest, and uses a directory as the blob store.

@@ -15,7 +15,7 @@ so that replacing one `BUCKET:OFFSET` keeps them.
 
 An epoch tells where the offsets start to differ only if the old log was a prefix of history. After older disks had run, the survivor bisected its log for the
 first served change that history lacked. It had to guess which changes had been served, and was wrong in both directions
-([accepted](bug-restarted-survivor-accepts-diverged-position.md), [refused](bug-paused-survivor-refuses-valid-position.md)). The reader knows what it saw, so the position now says it.
+([accepted](bugs/restarted-survivor-accepts-diverged-position.md), [refused](bugs/paused-survivor-refuses-valid-position.md)). The reader knows what it saw, so the position now says it.
 
 | What identifies the last change | Result, by reading |
 |---|---|

@@ -37,4 +37,4 @@ where the round trip is 6 ms, it took the median from 17 to 7 ms, and the p99 fr
 
 ReadIndex is the default. A suspended VM's monotonic clock can stop, and its leader would then return stale rows,
 which is an oversell. The lease also adds 250 ms to every failover and to every graceful handover. It was kept behind
-`lease=use`, and later [removed](bug-lease-with-stopped-clock.md).
+`lease=use`, and later [removed](bugs/lease-with-stopped-clock.md).

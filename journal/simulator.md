@@ -230,9 +230,9 @@ With both fixed, 3 of 50,000 further seeds failed on `0317dd5`. **They are open,
 
 | Seed | Failure | What is known |
 |---|---|---|
-| 9604890 | A bucket stays without a leader after two of three nodes are declared lost | The forced recovery revived a dropped table. The survivor has no log of that bucket, crashed four times between the declarations, and starts no new one. `LogReplacement` refuses that to a replica that counts as having lost data; whether this one does was not checked. [Since fixed](bug-survivor-without-replica-starts-no-log.md). |
-| 9629358 | After two of four nodes are declared lost, an idempotency key is unknown, although it was acknowledged long before | Its write had failed its guard, so history does not have it. One survivor had been wiped, and the other had lost key blocks to a damaged file. Since [fixed](bug-reused-key-block-numbers.md). |
-| 9601052 | A bucket with one replica answers no request for 10 s, starting 6 s after its slow disk has recovered | Its node's tiering is stalled too. Tasks that were queued with the slow latency may explain it; that was [confirmed and fixed later](bug-simulated-disk-stays-slow.md). |
+| 9604890 | A bucket stays without a leader after two of three nodes are declared lost | The forced recovery revived a dropped table. The survivor has no log of that bucket, crashed four times between the declarations, and starts no new one. `LogReplacement` refuses that to a replica that counts as having lost data; whether this one does was not checked. [Since fixed](bugs/survivor-without-replica-starts-no-log.md). |
+| 9629358 | After two of four nodes are declared lost, an idempotency key is unknown, although it was acknowledged long before | Its write had failed its guard, so history does not have it. One survivor had been wiped, and the other had lost key blocks to a damaged file. Since [fixed](bugs/reused-key-block-numbers.md). |
+| 9601052 | A bucket with one replica answers no request for 10 s, starting 6 s after its slow disk has recovered | Its node's tiering is stalled too. Tasks that were queued with the slow latency may explain it; that was [confirmed and fixed later](bugs/simulated-disk-stays-slow.md). |
 
 ## A restore that waited for a third node
 

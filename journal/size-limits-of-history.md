@@ -1,6 +1,6 @@
 # Size limits of history
 
-A decoder's limit that no writer enforces [made a table unreadable](bug-wide-table-footer-unreadable.md). This list of the limits in the Parquet and history decoders is from reading the code.
+A decoder's limit that no writer enforces [made a table unreadable](bugs/wide-table-footer-unreadable.md). This list of the limits in the Parquet and history decoders is from reading the code.
 `SizeLimitsTest`, `WideTableTest` and `WideTableHistoryTest` exercise those of the files at 1,000 columns, names of 128 characters and rows of 1 MB.
 
 The maxima were also run together, once, on one node: 1,000 columns with names of 128 characters, 4,000 buckets, and 8,000 rows, 400 of them of 1,040,000 bytes. The node and the clients each had a heap of 512 MiB.

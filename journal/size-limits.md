@@ -1,6 +1,6 @@
 # Size limits, and exceptions that every replica reaches
 
-Two bugs ([sessions](bug-session-results-halt-replicas.md), [controller](bug-controller-snapshot-size.md)) had one cause: a size was checked when
+Two bugs ([sessions](bugs/session-results-halt-replicas.md), [controller](bugs/controller-snapshot-size.md)) had one cause: a size was checked when
 replicated state was encoded, not when it was admitted. This is the search for others, outside Parquet and the blob store. It started from every
 constant that limits a size or count. "By reading" marks what no test takes to its maximum.
 
@@ -46,8 +46,8 @@ A dropped table counts only until its replicas are gone.
 
 - The controller's parts add up to over 200 MiB only with all of them at their maxima and dozens of restores of 65,536 buckets. A replica then
   logs an error and keeps its log, instead of throwing.
-- A [node's report](bug-node-report-exceeds-frame.md) and the lists of [tables](bug-table-list-exceeds-frame.md) and [readers](bug-reader-listing-exhausts-heap.md) now have pages.
-- A snapshot counts against `wal.max-size`. With 512 KiB, the results of killed clients [filled the WAL](bug-session-results-fill-small-wal.md), and writes were refused.
+- A [node's report](bugs/node-report-exceeds-frame.md) and the lists of [tables](bugs/table-list-exceeds-frame.md) and [readers](bugs/reader-listing-exhausts-heap.md) now have pages.
+- A snapshot counts against `wal.max-size`. With 512 KiB, the results of killed clients [filled the WAL](bugs/session-results-fill-small-wal.md), and writes were refused.
 
 ## Exceptions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A bucket that forgets a key cannot tell its repetition from a new key. Release 0.3.0 guessed: repetitions renewed keys, requests carried their age, the HTTP gateway estimated how long input had waited in
-the kernel, and leaders detected outages from gaps in the log. Each guess had a counterexample. Four bugs stayed open, one of which [applied a write twice](bug-unreached-repetition-applies-twice.md), and two were regressions of the guesses.
+the kernel, and leaders detected outages from gaps in the log. Each guess had a counterexample. Four bugs stayed open, one of which [applied a write twice](bugs/unreached-repetition-applies-twice.md), and two were regressions of the guesses.
 
 The keys were also all in memory, up to 27 MiB a bucket. A flash sale of 25,000 keyed writes/s on one row filled that in 54 s, and the bucket then refused new keys until old ones expired.
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureInterceptor.class)
 public @interface ExpectedFailure {
-  /** The NAME of {@code journal/bug-NAME.md}. */
+  /** The NAME of {@code journal/bugs/NAME.md}. */
   String bug();
 
   /**
