@@ -21,6 +21,7 @@
     <module>lodestar-check</module>
     <module>lodestar-kafka</module>
     <module>lodestar-cli</module>
+    <module>lodestar-integration-test</module>
     <module>lodestar-flink</module>
     <module>lodestar-model-test</module>
   </modules>

@@ -9,13 +9,6 @@
   <artifactId>lodestar-cli</artifactId>
   <description>The lodestar command.</description>
 
-  <properties>
-    <!-- One test JVM, with its cluster, per 8 cores. -->
-    <forkCount>0.125C</forkCount>
-    <!-- BenchIT takes longest, and must not start last. -->
-    <failsafe.runOrder>alphabetical</failsafe.runOrder>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
@@ -77,17 +70,6 @@
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.gaul</groupId>
-      <artifactId>s3proxy</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -55,7 +55,8 @@ class IcebergPackageIT {
                 .withSetting("history.compaction-interval", "1s")
                 .withSetting("history.file-size", "1KiB"));
     python =
-        scripts.startScript("lodestar-cli/src/test/python/evaluate.py", IcebergTools.S3_CLASS_PATH);
+        scripts.startScript(
+            "lodestar-integration-test/src/test/python/evaluate.py", IcebergTools.S3_CLASS_PATH);
     client = Lodestar.connectToCluster(scripts.getCluster().getServers());
     prices = new PriceHistory(client, scripts.getBlobs());
   }

@@ -33,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs queries on a real node and S3 service, with 50 and 300 ms added to each request. Run it with
- * {@code bin/test -Dquick -pl lodestar-cli -am -Dtest=None -Dit.test=BlobLatencyBenchmark}.
+ * {@code bin/test -Dquick -pl lodestar-integration-test -am -Dtest=None
+ * -Dit.test=BlobLatencyBenchmark}.
  */
 class BlobLatencyBenchmark {
   private static final int KEY_COUNT = 200_000;

@@ -56,7 +56,8 @@ class EngineResultsIT {
         new S3Scripts(
             directory, ProcessCluster.createTestSpec(1).withSetting("tiering.interval", "100ms"));
     python =
-        scripts.startScript("lodestar-cli/src/test/python/evaluate.py", IcebergTools.S3_CLASS_PATH);
+        scripts.startScript(
+            "lodestar-integration-test/src/test/python/evaluate.py", IcebergTools.S3_CLASS_PATH);
     client = Lodestar.connectToCluster(scripts.getCluster().getServers());
     Table items =
         createTable(

@@ -38,7 +38,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlAndImportIT {
-  private static final String WIDE_FILE = "'src/test/resources/import/wide-decimals.parquet'";
+  private static final String WIDE_FILE =
+      "'../lodestar-cli/src/test/resources/import/wide-decimals.parquet'";
   private static final String BYTE_ROWS =
       "FROM (VALUES (1, 'SKU12345'::BLOB), (2, 'S41'), (3, '\\xFF'), (4, ''), (5, NULL)) v(id, code)";
   private static final String ONE_ROW =
@@ -1016,7 +1017,7 @@ class SqlAndImportIT {
 
   @Test
   void refusesNestedOldDatesInTheLegacyCalendar() {
-    String source = " FROM 'src/test/resources/import/legacy-nested.parquet'";
+    String source = " FROM '../lodestar-cli/src/test/resources/import/legacy-nested.parquet'";
     assertThat(runCommand("sql", "SELECT old_days" + source).expectExitCode(2).err())
         .contains("column 'old_days'", "legacy calendar");
     assertThat(runQuery("SELECT valid_times" + source).getLines()).hasSize(1);
@@ -1117,7 +1118,7 @@ class SqlAndImportIT {
         "SELECT id FROM %s JOIN '%s' USING (id)",
         "PREPARE q AS SELECT min(id) AS id FROM read_parquet($path); EXECUTE q(path := %s)",
         "CREATE TABLE ids AS SELECT id FROM %s; FROM ids JOIN '%s' USING (id)",
-        "BEGIN; SELECT id FROM 'src/test/resources/import/checksums.parquet' JOIN '%2$s' USING (id)"
+        "BEGIN; SELECT id FROM '../lodestar-cli/src/test/resources/import/checksums.parquet' JOIN '%2$s' USING (id)"
       })
   void readsOtherParquetColumns(String query) throws IOException {
     Path csv = Files.writeString(directory.resolve("ids.csv"), "id\n1\n");
@@ -1127,7 +1128,8 @@ class SqlAndImportIT {
   @ParameterizedTest
   @ValueSource(strings = {"int96", "micros"})
   void refusesOldDatesInTheLegacyCalendar(String encoding) {
-    String source = " FROM 'src/test/resources/import/legacy-" + encoding + ".parquet'";
+    String source =
+        " FROM '../lodestar-cli/src/test/resources/import/legacy-" + encoding + ".parquet'";
     for (String column : List.of("day", "seen")) {
       assertThat(runCommand("sql", "SELECT " + column + source).expectExitCode(2).err())
           .contains("column '" + column + "'", "legacy calendar");
@@ -1155,7 +1157,8 @@ class SqlAndImportIT {
   @Test
   void refusesADamagedParquetPage() throws IOException {
     String content =
-        Files.readString(Path.of("src/test/resources/import/checksums.parquet"), ISO_8859_1);
+        Files.readString(
+            Path.of("../lodestar-cli/src/test/resources/import/checksums.parquet"), ISO_8859_1);
     Path file = directory.resolve("damaged.parquet");
     Files.writeString(file, content.replace("milk", "silk"), ISO_8859_1);
     assertThat(runCommand("sql", "FROM '" + file + "'").expectExitCode(2).err())

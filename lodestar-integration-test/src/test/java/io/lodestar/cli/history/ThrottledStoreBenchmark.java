@@ -40,8 +40,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Reads cold history from an S3 service that throttles, and checks every change. Each reader has
- * its own client, as a process would. Run it with {@code bin/test -Dquick -pl lodestar-cli -am
- * -Dtest=None -Dit.test=ThrottledStoreBenchmark -DargLine=-Xmx8g}; 40 readers hold 100 MB each.
+ * its own client, as a process would. Run it with {@code bin/test -Dquick -pl
+ * lodestar-integration-test -am -Dtest=None -Dit.test=ThrottledStoreBenchmark -DargLine=-Xmx8g}; 40
+ * readers hold 100 MB each.
  */
 class ThrottledStoreBenchmark {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);

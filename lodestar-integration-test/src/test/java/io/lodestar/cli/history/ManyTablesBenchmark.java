@@ -41,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Writes to each of many tables every 20 s, on three nodes with default settings and an S3 service
  * with 30 ms of latency. The lag runs from a write's acknowledgment to the upload of a marker that
- * has it. Run it with {@code bin/test -Dquick -pl lodestar-cli -am -Dtest=None
+ * has it. Run it with {@code bin/test -Dquick -pl lodestar-integration-test -am -Dtest=None
  * -Dit.test=ManyTablesBenchmark}, and optionally these properties:
  *
  * <ul>
