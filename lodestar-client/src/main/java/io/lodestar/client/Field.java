@@ -81,6 +81,16 @@ public class Field<T> {
     return Assignment.setValue(getName(), value);
   }
 
+  /** Sets the column to {@code value} if it is null or lower. */
+  public Assignment keepMaximum(T value) {
+    return Assignment.keepMaximum(getName(), value);
+  }
+
+  /** Sets the column to {@code value} if it is null or higher. */
+  public Assignment keepMinimum(T value) {
+    return Assignment.keepMinimum(getName(), value);
+  }
+
   public Guard isEqualTo(T value) {
     return Guard.compare(getName(), Operator.EQUAL, value);
   }

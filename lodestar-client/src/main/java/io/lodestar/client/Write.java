@@ -2,11 +2,11 @@ package io.lodestar.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.OperationErrors;
 import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.UpdateOperands;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
@@ -97,19 +97,22 @@ public final class Write {
       OperationWriter.writeDelete(output, row, conditions);
       return;
     }
-    RowBuilder increments = null;
+    var operands = new UpdateOperands(schema);
     for (Assignment assignment : operation.assignments()) {
-      if (assignment.increment() && increments == null) {
-        increments = new RowBuilder(schema);
-      }
-      RowBuilder target = assignment.increment() ? requireNonNull(increments) : row;
       int column = schema.getColumnIndex(assignment.column());
       checkArgument(
           !schema.isKeyColumn(column), "key column '%s' cannot be updated", assignment.column());
-      checkArgument(
-          !target.isAssigned(column), "column '%s' is assigned twice", assignment.column());
-      target.set(column, assignment.value());
+      switch (assignment.kind()) {
+        case SET -> {
+          checkArgument(
+              !row.isAssigned(column), "column '%s' is assigned twice", assignment.column());
+          row.set(column, assignment.value());
+        }
+        case ADD -> operands.setOperand(column, OperationWriter.ADD, assignment.value());
+        case MAX -> operands.setOperand(column, OperationWriter.MAX, assignment.value());
+        case MIN -> operands.setOperand(column, OperationWriter.MIN, assignment.value());
+      }
     }
-    OperationWriter.writeUpdate(output, row, increments, conditions);
+    OperationWriter.writeUpdateWithOperands(output, row, operands, conditions);
   }
 }

@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
       "%nOperations:",
       "  {\"op\": \"upsert\", \"row\": {\"sku\": \"milk\", \"stock\": 12}}",
       "  {\"op\": \"update\", \"key\": {\"sku\": \"milk\"}, \"set\": {...}, \"add\": {...}}",
+      "  {\"op\": \"update\", \"key\": {\"sku\": \"milk\"}, \"max\": {...}, \"min\": {...}}",
       "  {\"op\": \"delete\", \"key\": {\"sku\": \"milk\"}}",
       "  {\"op\": \"batch\", \"ops\": [...]}",
       "Conditions: \"if\": \"stock >= 2\", \"if_version\": 41, \"if_exists\": false",

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.OperationErrors;
 import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.UpdateOperands;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.ComparisonParser;
 import io.lodestar.core.row.Condition;
@@ -20,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * {"op": "upsert", "row": {...}}
- * {"op": "update", "key": {...}, "set": {...}, "add": {...}}
+ * {"op": "update", "key": {...}, "set": {...}, "add": {...}, "max": {...}, "min": {...}}
  * {"op": "delete", "key": {...}}
  * {"op": "batch", "ops": [...]}
  * </pre>
@@ -55,13 +57,13 @@ public final class JsonRequestParser {
   private static final Map<String, List<String>> FIELDS_BY_OPERATION =
       Map.of(
           "upsert", List.of("row", "if", "if_version", "if_exists"),
-          "update", List.of("key", "set", "add", "if", "if_version", "if_exists"),
+          "update", List.of("key", "set", "add", "max", "min", "if", "if_version", "if_exists"),
           "delete", List.of("key", "if", "if_version", "if_exists"),
           "batch", List.of("ops"));
 
   private final Schema schema;
   private final RowBuilder row;
-  private final RowBuilder increments;
+  private final UpdateOperands operands;
   private final RowBuilder beforeImage;
   private final List<Condition> conditions = new ArrayList<>();
   private final ByteWriter output = new ByteWriter();
@@ -73,7 +75,7 @@ public final class JsonRequestParser {
   public JsonRequestParser(Schema schema) {
     this.schema = schema;
     row = new RowBuilder(schema);
-    increments = new RowBuilder(schema);
+    operands = new UpdateOperands(schema);
     beforeImage = new RowBuilder(schema);
   }
 
@@ -225,7 +227,7 @@ public final class JsonRequestParser {
     checkArgument(
         parser.currentToken() == JsonToken.START_OBJECT, "an operation must be a JSON object");
     row.clear();
-    increments.clear();
+    operands.clear();
     conditions.clear();
     String kind = null;
     List<String> fields = new ArrayList<>(4);
@@ -246,7 +248,7 @@ public final class JsonRequestParser {
     checkFields(kind, fields);
     switch (requireNonNull(kind)) {
       case "upsert" -> OperationWriter.writeUpsert(output, row, conditions);
-      case "update" -> OperationWriter.writeUpdate(output, row, increments, conditions);
+      case "update" -> OperationWriter.writeUpdateWithOperands(output, row, operands, conditions);
       case "delete" -> OperationWriter.writeDelete(output, row, conditions);
       default -> {} // readBatch has encoded it.
     }
@@ -300,7 +302,9 @@ public final class JsonRequestParser {
       case "row" -> readColumns(parser, "'row'", Scope.ANY, row);
       case "key" -> readColumns(parser, "'key'", Scope.KEY, row);
       case "set" -> readColumns(parser, "'set'", Scope.VALUE, row);
-      case "add" -> readColumns(parser, "'add'", Scope.VALUE, increments);
+      case "add" -> readOperands(parser, "'add'", OperationWriter.ADD);
+      case "max" -> readOperands(parser, "'max'", OperationWriter.MAX);
+      case "min" -> readOperands(parser, "'min'", OperationWriter.MIN);
       case "ops" -> {
         checkArgument(!inBatch, "a batch cannot contain a batch");
         readBatch(parser);
@@ -341,7 +345,21 @@ public final class JsonRequestParser {
     output.writeBytes(operations);
   }
 
+  private void readOperands(JsonParser parser, String description, int action) throws IOException {
+    readValues(
+        parser,
+        description,
+        Scope.VALUE,
+        (value, column) -> operands.setOperand(column, action, value));
+  }
+
   private void readColumns(JsonParser parser, String description, Scope scope, RowBuilder target)
+      throws IOException {
+    readValues(parser, description, scope, (value, column) -> target.set(column, value));
+  }
+
+  private void readValues(
+      JsonParser parser, String description, Scope scope, ObjIntConsumer<@Nullable Object> target)
       throws IOException {
     checkArgument(
         parser.currentToken() == JsonToken.START_OBJECT, "%s must be a JSON object", description);
@@ -355,7 +373,7 @@ public final class JsonRequestParser {
         checkArgument(key.contains(name), "column '%s' is not in the key %s", name, key);
       }
       parser.nextToken();
-      target.set(column, JsonValues.read(parser, schema.getColumn(column)));
+      target.accept(JsonValues.read(parser, schema.getColumn(column)), column);
     }
   }
 

@@ -168,7 +168,7 @@ public final class OperationReader {
     return actions[column];
   }
 
-  /** Returns the offset of the cell that an update sets or adds. */
+  /** Returns the offset of the cell that an update sets, adds or compares. */
   public int getOperandOffset(int column) {
     return operandOffsets[column];
   }
@@ -236,7 +236,7 @@ public final class OperationReader {
       checkArgument(!schema.isKeyColumn(index), "key column '%s' cannot be updated", column.name());
       checkArgument(actions[index] == KEEP, "column '%s' is assigned twice", column.name());
       checkArgument(
-          action >= OperationWriter.SET && action <= OperationWriter.ADD,
+          action >= OperationWriter.SET && action <= OperationWriter.MIN,
           "unknown action %s",
           action);
       checkArgument(

@@ -12,6 +12,7 @@ import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ public final class OperationWriter {
   public static final int SET = 1;
   public static final int SET_NULL = 2;
   public static final int ADD = 3;
+  public static final int MAX = 4;
+  public static final int MIN = 5;
 
   public static final int IF_EXISTS = 1;
   public static final int IF_ABSENT = 2;
@@ -67,13 +70,37 @@ public final class OperationWriter {
       RowBuilder row,
       @Nullable RowBuilder increments,
       List<? extends Condition> conditions) {
+    writeAssignments(output, row, increments, column -> ADD, conditions);
+  }
+
+  /** Sets the value columns that are assigned in {@code row}, and applies {@code operands}. */
+  public static void writeUpdateWithOperands(
+      ByteWriter output,
+      RowBuilder row,
+      UpdateOperands operands,
+      List<? extends Condition> conditions) {
+    writeAssignments(output, row, operands.getValues(), operands::getAction, conditions);
+  }
+
+  private static void writeAssignments(
+      ByteWriter output,
+      RowBuilder row,
+      @Nullable RowBuilder operands,
+      IntUnaryOperator actionByColumn,
+      List<? extends Condition> conditions) {
     Schema schema = row.getSchema();
     int start = output.getLength();
     writeHeader(output, UPDATE, row, conditions);
     int count = 0;
     for (int column = 0; column < schema.getColumnCount(); column++) {
-      if (increments != null && increments.isAssigned(column)) {
-        checkIncrement(row, increments, column);
+      if (operands != null && operands.isAssigned(column)) {
+        if (actionByColumn.applyAsInt(column) == ADD) {
+          checkIncrement(row, operands, column);
+        }
+        checkArgument(
+            !row.isAssigned(column),
+            "column '%s' is assigned twice",
+            schema.getColumn(column).name());
         count++;
       } else if (row.isAssigned(column) && !schema.isKeyColumn(column)) {
         count++;
@@ -82,8 +109,8 @@ public final class OperationWriter {
     output.writeVarInt(count);
     for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
       int column = schema.getValueColumn(slot);
-      if (increments != null && increments.isAssigned(column)) {
-        writeAssignment(output, column, ADD, increments);
+      if (operands != null && operands.isAssigned(column)) {
+        writeAssignment(output, column, actionByColumn.applyAsInt(column), operands);
       } else if (row.isAssigned(column)) {
         writeAssignment(output, column, row.isNull(column) ? SET_NULL : SET, row);
       }

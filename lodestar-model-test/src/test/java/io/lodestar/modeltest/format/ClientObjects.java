@@ -60,6 +60,16 @@ public final class ClientObjects {
     operation
         .increments()
         .forEach((name, amount) -> assignments.add(Assignment.addValue(name, (Number) amount)));
+    operation
+        .maxima()
+        .forEach(
+            (name, bound) ->
+                assignments.add(Assignment.keepMaximum(name, ByteString.unwrapValue(bound))));
+    operation
+        .minima()
+        .forEach(
+            (name, bound) ->
+                assignments.add(Assignment.keepMinimum(name, ByteString.unwrapValue(bound))));
     Write write =
         switch (operation.type()) {
           case UPSERT -> Write.upsert(toClientRow(operation.toRow()));

@@ -116,7 +116,11 @@ public final class JsonFormat {
                       "set",
                       operation.values(),
                       "add",
-                      operation.increments());
+                      operation.increments(),
+                      "max",
+                      operation.maxima(),
+                      "min",
+                      operation.minima());
               case DELETE -> Map.of("op", "delete", "key", operation.key());
             });
     Operation.Conditions conditions = operation.conditions();

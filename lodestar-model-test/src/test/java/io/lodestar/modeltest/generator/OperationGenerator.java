@@ -69,11 +69,7 @@ public final class OperationGenerator {
   public Operation drawImportedRow(
       Random random, Operation.Type type, List<ModelColumn> valueColumns) {
     return new Operation(
-        type,
-        pickOne(random, keys),
-        drawValues(random, valueColumns),
-        Map.of(),
-        Operation.Conditions.NONE);
+        type, pickOne(random, keys), drawValues(random, valueColumns), Operation.Conditions.NONE);
   }
 
   private Operation drawOperation(
@@ -83,11 +79,13 @@ public final class OperationGenerator {
             ? drawConditions(random, model, key)
             : Operation.Conditions.NONE;
     if (drawChance(random, 0.15)) {
-      return new Operation(Operation.Type.DELETE, key, Map.of(), Map.of(), conditions);
+      return new Operation(Operation.Type.DELETE, key, Map.of(), conditions);
     }
     List<ModelColumn> valueColumns = model.getSchema().getValueColumns();
     List<ModelColumn> assigned = new ArrayList<>(pickSome(random, valueColumns));
     Map<String, Object> increments = new LinkedHashMap<>();
+    Map<String, Object> maxima = new LinkedHashMap<>();
+    Map<String, Object> minima = new LinkedHashMap<>();
     Operation.Type type = random.nextBoolean() ? Operation.Type.UPSERT : Operation.Type.UPDATE;
     for (ModelColumn column : valueColumns) {
       if (type == Operation.Type.UPSERT
@@ -103,6 +101,11 @@ public final class OperationGenerator {
             drawChance(random, 0.7)
                 ? ValueGenerator.drawSmallValue(random, column)
                 : ValueGenerator.drawValue(random, column));
+      } else if (type == Operation.Type.UPDATE
+          && drawChance(random, 0.2)
+          && assigned.remove(column)) {
+        (random.nextBoolean() ? maxima : minima)
+            .put(column.name(), ValueGenerator.drawValue(random, column));
       }
     }
     Map<String, Object> values = drawValues(random, assigned);
@@ -110,7 +113,7 @@ public final class OperationGenerator {
       // The column may be NOT NULL.
       values.put(pickOne(random, assigned).name(), null);
     }
-    return new Operation(type, key, values, increments, conditions);
+    return new Operation(type, key, values, increments, maxima, minima, conditions);
   }
 
   private Map<String, Object> drawValues(Random random, List<ModelColumn> columns) {

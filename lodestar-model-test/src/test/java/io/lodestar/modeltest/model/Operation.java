@@ -9,13 +9,22 @@ import java.util.Map;
  *
  * @param values the non-key columns that an upsert or an update sets
  * @param increments the amounts that an update adds
+ * @param maxima the values of which an update keeps the higher, and {@code minima} the lower
  */
 public record Operation(
     Type type,
     Map<String, Object> key,
     Map<String, Object> values,
     Map<String, Object> increments,
+    Map<String, Object> maxima,
+    Map<String, Object> minima,
     Conditions conditions) {
+  /** Creates an operation that only sets values. */
+  public Operation(
+      Type type, Map<String, Object> key, Map<String, Object> values, Conditions conditions) {
+    this(type, key, values, Map.of(), Map.of(), Map.of(), conditions);
+  }
+
   /** What the operation does. */
   public enum Type {
     UPSERT,

@@ -1,9 +1,11 @@
 package io.lodestar.modeltest.model;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /** The effect of a write, from docs/guarantees.md. */
 public final class WriteRules {
@@ -70,6 +72,13 @@ public final class WriteRules {
       row.putAll(before);
     }
     row.putAll(operation.values());
+    Comparator<Object> order = ModelValues::compareValues;
+    operation
+        .maxima()
+        .forEach((name, bound) -> row.merge(name, bound, BinaryOperator.maxBy(order)));
+    operation
+        .minima()
+        .forEach((name, bound) -> row.merge(name, bound, BinaryOperator.minBy(order)));
     for (ModelColumn column : schema.columns()) {
       Object amount = operation.increments().get(column.name());
       if (amount != null) {

@@ -379,7 +379,7 @@ components:
       additionalProperties: {type: [string, number, boolean, "null"]}
     Operation:
       type: object
-      description: An upsert has row; an update has key, set and add; a delete has key.
+      description: An upsert has row; an update has key, set, add, max and min; a delete has key.
       required: [op]
       additionalProperties: false
       properties:
@@ -388,6 +388,8 @@ components:
         key: {$ref: "#/components/schemas/Row"}
         set: {$ref: "#/components/schemas/Row"}
         add: {$ref: "#/components/schemas/Row"}
+        max: {$ref: "#/components/schemas/Row", description: Each column keeps the higher of its value and this one.}
+        min: {$ref: "#/components/schemas/Row", description: Each column keeps the lower of its value and this one.}
         if: {type: string, examples: ["stock >= 2"]}
         if_version: {type: integer, format: int64, minimum: 0}
         if_exists: {type: boolean}

@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.RetainedArrays;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.UpdateOperands;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.ComparisonParser;
@@ -238,7 +239,21 @@ class EvaluatorTest {
     int number = random.nextInt();
     String note = random.nextBoolean() ? null : "n".repeat(random.nextInt(200));
     WriteStatus status = WriteStatus.APPLIED;
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(5)) {
+      case 4 -> {
+        String bound = "n".repeat(random.nextInt(200));
+        var operands = new UpdateOperands(SCHEMA);
+        operands.setOperand(2, OperationWriter.MIN, number);
+        operands.setOperand(3, OperationWriter.MAX, bound);
+        OperationWriter.writeUpdateWithOperands(output, newKey(sku), operands, conditions);
+        boolean keepsNote = old != null && old.note() != null && old.note().compareTo(bound) > 0;
+        rows.put(
+            sku,
+            new ModelRow(
+                old == null ? number : Math.min(old.stock(), number),
+                keepsNote ? old.note() : bound,
+                offset));
+      }
       case 0 -> {
         OperationWriter.writeUpsert(
             output, newKey(sku).set("stock", number).set("note", note), conditions);

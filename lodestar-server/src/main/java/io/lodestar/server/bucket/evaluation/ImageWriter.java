@@ -69,12 +69,17 @@ final class ImageWriter {
     int cellsLength = oldOffsets[slotCount] - oldOffsets[0];
     for (int index = 0; index < assignmentCount; index++) {
       int column = operation.getAssignedColumn(index);
-      cellsLength += operation.getOperandLength(column) - getOldLength(slotsByColumn[column]);
+      if (!keepsOldCell(before, column)) {
+        cellsLength += operation.getOperandLength(column) - getOldLength(slotsByColumn[column]);
+      }
     }
     int bitmapOffset = writeHeader(oldOffsets, cellsLength, output);
     int copiedOffset = oldOffsets[0];
     for (int index = 0; index < assignmentCount; index++) {
       int column = operation.getAssignedColumn(index);
+      if (keepsOldCell(before, column)) {
+        continue;
+      }
       int slot = slotsByColumn[column];
       output.writeBytes(before.array, copiedOffset, oldOffsets[slot] - copiedOffset);
       copiedOffset = oldOffsets[slot + 1];
@@ -89,11 +94,30 @@ final class ImageWriter {
     int undoOffset = ChangeWriter.startUndo(output, slotCount);
     for (int index = 0; index < assignmentCount; index++) {
       int column = operation.getAssignedColumn(index);
-      int slot = slotsByColumn[column];
-      int endOffset = newOffsets[slot] + operation.getOperandLength(column);
-      addUndoCell(before, slot, output.getArray(), endOffset, undoOffset, output);
+      if (!keepsOldCell(before, column)) {
+        int slot = slotsByColumn[column];
+        int endOffset = newOffsets[slot] + operation.getOperandLength(column);
+        addUndoCell(before, slot, output.getArray(), endOffset, undoOffset, output);
+      }
     }
     output.finishSizedSection(undoOffset);
+  }
+
+  /** Returns whether the action is MAX or MIN, and the old cell is at least as large or small. */
+  private boolean keepsOldCell(RowImage before, int column) {
+    int action = operation.getAction(column);
+    int slot = slotsByColumn[column];
+    if (action < OperationWriter.MAX || getOldLength(slot) == 0) {
+      return false;
+    }
+    int order =
+        Cells.compare(
+            schema.getType(column),
+            before.array,
+            oldOffsets[slot],
+            operation.getArray(),
+            operation.getOperandOffset(column));
+    return action == OperationWriter.MAX ? order >= 0 : order <= 0;
   }
 
   private void locateCells(byte[] array, int valueOffset, int[] offsets) {
@@ -134,7 +158,7 @@ final class ImageWriter {
     Bytes.clearBit(output.getArray(), bitmapOffset, slot);
     byte[] array = operation.getArray();
     int operandOffset = operation.getOperandOffset(column);
-    if (action == OperationWriter.SET) {
+    if (action != OperationWriter.ADD) {
       output.writeBytes(array, operandOffset, operation.getOperandLength(column));
       return;
     }
