@@ -64,6 +64,12 @@ public final class FrameType {
   /** Ignored bytes, which test whether a connection delivers full packets. */
   public static final int PEER_PADDING = 53;
 
+  /** Opens a connection for the transactions between two shards, and names its sender. */
+  public static final int TRANSACTION_HELLO = 60;
+
+  /** Prepares, votes and resolutions of many transactions. */
+  public static final int TRANSACTION_MESSAGES = 61;
+
   // 64 to 79: index transfer.
 
   /** Asks a peer for a key range of its index. */

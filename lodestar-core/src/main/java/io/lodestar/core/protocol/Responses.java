@@ -22,6 +22,7 @@ import java.util.List;
  * LOOKUP_REFUSAL  byte refusal, varlong detail, string
  * CREDIT          varlong limitBytes, varint count, count × varlong groupId
  * TRACE           byte requestKind, varlong firstSequence, varint count, {@link RequestTrace}
+ * TRANSACTION_RESULT  varint count, count × varlong: the first offset of each part
  * </pre>
  *
  * The tag of {@code CREDIT} is a {@link RequestKind}. A {@code TRACE} precedes the other responses
@@ -36,6 +37,7 @@ public final class Responses {
   private static final int LOOKUP_REFUSAL = 6;
   private static final int CREDIT = 7;
   private static final int TRACE = 8;
+  private static final int TRANSACTION_RESULT = 9;
 
   /** An encoded row and the offset of the change that last wrote it. */
   public record VersionedRow(byte[] key, byte[] value, long version) {}
@@ -48,6 +50,9 @@ public final class Responses {
      * is empty unless it is {@code REJECTED}.
      */
     void onWriteResult(long tag, long sequence, WriteStatus status, long offset, String error);
+
+    /** Reports an applied transaction. See {@link EncodedTransaction#computeOffsets}. */
+    default void onTransactionResult(long tag, long[] partOffsets) {}
 
     void onWriteRefusal(
         long tag, long firstSequence, int count, Refusal refusal, long detail, String message);
@@ -82,6 +87,14 @@ public final class Responses {
     if (status == WriteStatus.REJECTED) {
       frame.writeString(error);
     } else {
+      frame.writeVarLong(offset);
+    }
+  }
+
+  public static void writeTransactionResult(ByteWriter frame, long tag, long[] partOffsets) {
+    writeHeader(frame, TRANSACTION_RESULT, tag);
+    frame.writeVarInt(partOffsets.length);
+    for (long offset : partOffsets) {
       frame.writeVarLong(offset);
     }
   }
@@ -164,6 +177,11 @@ public final class Responses {
               status,
               offset,
               status == WriteStatus.REJECTED ? input.readString() : "");
+        }
+        case TRANSACTION_RESULT -> {
+          long[] partOffsets = new long[input.readCount()];
+          Arrays.setAll(partOffsets, index -> input.readVarLong());
+          handler.onTransactionResult(tag, partOffsets);
         }
         case WRITE_REFUSAL ->
             handler.onWriteRefusal(

@@ -1,6 +1,7 @@
 package io.lodestar.core.protocol;
 
 import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.security.Caller;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,8 @@ public record WriteRequestBatch(
     int operationsOffset,
     int operationsLength,
     long arrivalNanos,
-    long deadlineNanos) {
+    long deadlineNanos,
+    Caller caller) {
 
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 2;
 
@@ -74,7 +76,8 @@ public record WriteRequestBatch(
         start,
         input.getPosition() - start,
         arrivalNanos,
-        deadlineNanos);
+        deadlineNanos,
+        caller);
   }
 
   public boolean isExpired(long nowNanos) {
@@ -92,5 +95,15 @@ public record WriteRequestBatch(
 
   public boolean hasIdempotencyKey() {
     return fingerprint != WriteFingerprints.NONE;
+  }
+
+  /** Returns whether the first write is an {@link EncodedTransaction} with an idempotency key. */
+  public boolean isTransaction() {
+    if (!hasIdempotencyKey() || count == 0) {
+      return false;
+    }
+    int length = Bytes.getVarInt(frame, operationsOffset);
+    return length > 0
+        && frame[operationsOffset + Bytes.getVarIntLength(length)] == EncodedTransaction.KIND;
   }
 }

@@ -11,6 +11,7 @@ public final class Limits {
   public static final int MAX_ROW_BYTES = 1 << 20;
 
   public static final int MAX_BATCH_OPERATION_COUNT = 1000;
+  public static final int MAX_TRANSACTION_OPERATION_COUNT = 100;
 
   /** The limit on one encoded operation or atomic batch, and on the changes that it makes. */
   public static final int MAX_OPERATION_BYTES = 4 << 20;

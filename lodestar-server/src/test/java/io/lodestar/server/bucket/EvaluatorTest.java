@@ -16,6 +16,7 @@ import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.RowValidator;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Caller;
 import io.lodestar.server.bucket.evaluation.Evaluator;
 import io.lodestar.server.bucket.evaluation.Overlay;
 import io.lodestar.server.bucket.evaluation.RowImage;
@@ -286,7 +287,21 @@ class EvaluatorTest {
   private void evaluate(byte[] write) {
     entry.startSession(
         new WriteRequestBatch(
-            0, 0, 0, 1, 1, 0, 0, sequence, 1, write, 0, 0, /* arrivalNanos= */ 0, Long.MAX_VALUE),
+            0,
+            0,
+            0,
+            1,
+            1,
+            0,
+            0,
+            sequence,
+            1,
+            write,
+            0,
+            0,
+            /* arrivalNanos= */ 0,
+            Long.MAX_VALUE,
+            Caller.UNRESTRICTED),
         sequence++);
     boolean evaluated = false;
     while (!evaluated) {

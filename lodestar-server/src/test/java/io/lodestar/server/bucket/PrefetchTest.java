@@ -14,6 +14,7 @@ import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Caller;
 import io.lodestar.server.bucket.idempotency.KeyBudget;
 import io.lodestar.server.bucket.idempotency.KeyPages;
 import io.lodestar.server.bucket.idempotency.KeyStore;
@@ -179,7 +180,8 @@ class PrefetchTest {
             0,
             array.length,
             /* arrivalNanos= */ 0,
-            deadlineNanos));
+            deadlineNanos,
+            Caller.UNRESTRICTED));
   }
 
   private static <T> T createStub(Class<T> type) {

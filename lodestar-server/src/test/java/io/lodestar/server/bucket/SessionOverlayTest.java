@@ -12,6 +12,7 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Caller;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.log.EpochStart;
@@ -139,7 +140,8 @@ class SessionOverlayTest {
               0,
               0,
               /* arrivalNanos= */ 0,
-              Long.MAX_VALUE);
+              Long.MAX_VALUE,
+              Caller.UNRESTRICTED);
       if (checkBatch(batch, NOW_MICROS) != null) {
         batch =
             new WriteRequestBatch(
@@ -156,7 +158,8 @@ class SessionOverlayTest {
                 0,
                 0,
                 /* arrivalNanos= */ 0,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                Caller.UNRESTRICTED);
       }
       assertThat(checkBatch(batch, NOW_MICROS)).isNull();
       SessionOverlay.ActiveSession active = sessions.admit(batch, entry);
@@ -230,7 +233,8 @@ class SessionOverlayTest {
         0,
         0,
         /* arrivalNanos= */ 0,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        Caller.UNRESTRICTED);
   }
 
   private void commitWrite(WriteRequestBatch batch) {

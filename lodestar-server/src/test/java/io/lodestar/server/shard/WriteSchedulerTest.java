@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.core.security.Caller;
 import io.lodestar.server.replication.SliceScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -216,7 +217,8 @@ class WriteSchedulerTest {
             0,
             length,
             /* arrivalNanos= */ 0,
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            Caller.UNRESTRICTED);
     source.addFrame(List.of(batch), cost);
     return batch;
   }
