@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * blocking method called there throws {@link IllegalStateException}.
  */
 public final class Lodestar implements AutoCloseable {
-  /** {@code ClientInternals} reads this field by name. */
+  // ClientInternals reads these two fields by name.
   private final ClientContext context;
-
   private final Dispatcher dispatcher;
+
   private final Admin admin;
   private final @Nullable NettyEnvironment ownedEnvironment;
 

@@ -41,11 +41,11 @@ import org.jspecify.annotations.Nullable;
  * does not know.
  */
 public final class Table {
-  /** {@code ClientInternals} reads this field by name. */
+  // ClientInternals reads these two fields by name.
   private final TableContext context;
+  private final long timeoutNanos;
 
   private final Dispatcher dispatcher;
-  private final long timeoutNanos;
 
   Table(TableContext context, Dispatcher dispatcher, Duration timeout) {
     this.context = context;

@@ -65,6 +65,13 @@ public final class Write {
     return new Write(List.of(new Operation(only.kind(), only.row(), only.assignments(), combined)));
   }
 
+  /** Returns each operation as a write of its own. */
+  List<Write> splitBatch() {
+    return operations.size() == 1
+        ? List.of(this)
+        : operations.stream().map(operation -> new Write(List.of(operation))).toList();
+  }
+
   /** Encodes this write, or throws {@link IllegalArgumentException}. */
   byte[] encode(Schema schema) {
     var output = new ByteWriter(256);

@@ -12,6 +12,9 @@ abstract class AbstractWriteQueue extends BucketQueue {
     /** Accepts the result of any transmission, since all of them get the same one. */
     void handleResult(long sequence, WriteStatus status, long offset, String error);
 
+    /** Only a write with an idempotency key can be a transaction. */
+    default void handleTransactionResult(long[] partOffsets) {}
+
     void handleTrace(long firstSequence, int count, RequestTrace trace, long nowNanos);
 
     void handleRefusal(
@@ -56,13 +59,17 @@ abstract class AbstractWriteQueue extends BucketQueue {
   }
 
   final void completeWrite(WriteRequest write, WriteStatus status, long offset, String error) {
-    recordSuccess();
-    stalledTickCount = 0;
+    recordProgress();
     if (status == WriteStatus.EXPIRED) {
       write.completeWithoutEffect(getOverloadException(write));
     } else {
       write.complete(status, offset, error);
     }
+  }
+
+  final void recordProgress() {
+    recordSuccess();
+    stalledTickCount = 0;
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestTags;
@@ -30,12 +31,17 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
   private final class Entry implements Receiver {
     final WriteRequest write;
     final long id = dispatcher.addReceiver(this);
+    final long keyId;
 
     /** The one of the queue's three sets that has this entry. */
     Set<Entry> owner = unsent;
 
     Entry(WriteRequest write) {
       this.write = write;
+      keyId =
+          write.fingerprint == EncodedTransaction.UNCHECKED_FINGERPRINT
+              ? dispatcher.getLoop().getRandom().nextLong()
+              : requireNonNull(write.idempotencyKey).id();
     }
 
     int getCreditCost() {
@@ -51,6 +57,14 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
     @Override
     public void handleResult(long sequence, WriteStatus status, long offset, String error) {
       completeWrite(write, status, offset, error);
+      remove(this);
+      requestSend();
+    }
+
+    @Override
+    public void handleTransactionResult(long[] partOffsets) {
+      recordProgress();
+      write.completeTransaction(partOffsets);
       remove(this);
       requestSend();
     }
@@ -197,7 +211,7 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
             getTag(entry.id), entry.write.recordTransmission(frames.getSendNanos())),
         groupId,
         table.getInfo().schema().getId(),
-        key.id(),
+        entry.keyId,
         key.creationMillis(),
         entry.write.fingerprint,
         key.isScoped(),

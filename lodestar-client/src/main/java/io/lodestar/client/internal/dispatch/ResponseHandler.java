@@ -103,14 +103,27 @@ final class ResponseHandler implements Responses.Handler {
   @Override
   public void onWriteResult(
       long tag, long sequence, WriteStatus status, long offset, String error) {
+    recordWriteResult();
+    Receiver receiver = dispatcher.findReceiver(tag);
+    if (receiver != null) {
+      receiver.handleResult(sequence, status, offset, error);
+    }
+  }
+
+  @Override
+  public void onTransactionResult(long tag, long[] partOffsets) {
+    recordWriteResult();
+    Receiver receiver = dispatcher.findReceiver(tag);
+    if (receiver != null) {
+      receiver.handleTransactionResult(partOffsets);
+    }
+  }
+
+  private void recordWriteResult() {
     awaitedWriteCount--;
     ticksWithoutResult = 0;
     if (--sampledWriteCount == 0) {
       writeLatency.addSample(dispatcher.getLoop().getNanoTime() - sampleStartNanos);
-    }
-    Receiver receiver = dispatcher.findReceiver(tag);
-    if (receiver != null) {
-      receiver.handleResult(sequence, status, offset, error);
     }
   }
 

@@ -10,6 +10,7 @@ import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
@@ -19,7 +20,7 @@ import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One operation or atomic batch. */
+/** One operation, atomic batch or transaction. */
 public final class WriteRequest extends Request {
   final @Nullable KeyIdentity idempotencyKey;
   final long fingerprint;
@@ -43,13 +44,32 @@ public final class WriteRequest extends Request {
       byte[] operation,
       @Nullable KeyIdentity idempotencyKey,
       WriteCallback callback) {
-    super(table, getBucket(table.getInfo(), operation, 0), operation.length);
-    OperationWriter.checkOperationLength(operation.length);
-    this.idempotencyKey = idempotencyKey;
-    fingerprint =
+    this(
+        table,
+        getBucket(table.getInfo(), operation, 0),
+        operation,
+        idempotencyKey,
         idempotencyKey == null
             ? WriteFingerprints.NONE
-            : WriteFingerprints.computeFingerprint(table.getInfo().schema(), operation);
+            : WriteFingerprints.computeFingerprint(table.getInfo().schema(), operation),
+        callback);
+  }
+
+  /**
+   * A transaction needs a key and a {@link TransactionCallback}. With {@link
+   * EncodedTransaction#UNCHECKED_FINGERPRINT}, the event loop draws the id of that key.
+   */
+  public WriteRequest(
+      TableContext table,
+      int bucket,
+      byte[] operation,
+      @Nullable KeyIdentity idempotencyKey,
+      long fingerprint,
+      WriteCallback callback) {
+    super(table, bucket, operation.length);
+    OperationWriter.checkOperationLength(operation.length);
+    this.idempotencyKey = idempotencyKey;
+    this.fingerprint = fingerprint;
     this.callback = callback;
     trace = ClientTrace.createIfRequested(callback);
     this.operation = operation;
@@ -117,6 +137,15 @@ public final class WriteRequest extends Request {
       } else {
         callback.onUnmetCondition(status, bucket, (int) offset - 1);
       }
+    } catch (Throwable e) {
+      logCallbackFailure(e);
+    }
+  }
+
+  void completeTransaction(long[] partOffsets) {
+    completed = true;
+    try {
+      ((TransactionCallback) callback).onCommit(partOffsets);
     } catch (Throwable e) {
       logCallbackFailure(e);
     }
