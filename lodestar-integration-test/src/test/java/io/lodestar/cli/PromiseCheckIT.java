@@ -2,11 +2,11 @@ package io.lodestar.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.check.event.EventLog;
 import io.lodestar.check.fault.FaultKind;
 import io.lodestar.check.fault.LocalRun;
-import io.lodestar.check.verify.RecordingChecker;
-import io.lodestar.check.verify.Report;
+import io.lodestar.testkit.event.EventLog;
+import io.lodestar.testkit.verify.RecordingChecker;
+import io.lodestar.testkit.verify.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

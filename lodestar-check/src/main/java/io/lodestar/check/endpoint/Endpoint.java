@@ -1,12 +1,12 @@
 package io.lodestar.check.endpoint;
 
-import io.lodestar.check.event.Key;
-import io.lodestar.check.event.Operation;
-import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanParameters;
-import io.lodestar.check.event.StreamQuery;
-import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Row;
+import io.lodestar.testkit.event.Key;
+import io.lodestar.testkit.event.Operation;
+import io.lodestar.testkit.event.Outcome;
+import io.lodestar.testkit.event.ScanParameters;
+import io.lodestar.testkit.event.StreamQuery;
+import io.lodestar.testkit.event.VersionedItem;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -2,13 +2,13 @@ package io.lodestar.check.endpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lodestar.check.event.Key;
-import io.lodestar.check.event.Operation;
-import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanParameters;
-import io.lodestar.check.event.StreamQuery;
-import io.lodestar.check.event.VersionedItem;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.event.Key;
+import io.lodestar.testkit.event.Operation;
+import io.lodestar.testkit.event.Outcome;
+import io.lodestar.testkit.event.ScanParameters;
+import io.lodestar.testkit.event.StreamQuery;
+import io.lodestar.testkit.event.VersionedItem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;

@@ -2,13 +2,6 @@ package io.lodestar.check.endpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.check.event.ItemRows;
-import io.lodestar.check.event.Key;
-import io.lodestar.check.event.Operation;
-import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanParameters;
-import io.lodestar.check.event.StreamQuery;
-import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Assignment;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Guard;
@@ -27,6 +20,13 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.event.ItemRows;
+import io.lodestar.testkit.event.Key;
+import io.lodestar.testkit.event.Operation;
+import io.lodestar.testkit.event.Outcome;
+import io.lodestar.testkit.event.ScanParameters;
+import io.lodestar.testkit.event.StreamQuery;
+import io.lodestar.testkit.event.VersionedItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

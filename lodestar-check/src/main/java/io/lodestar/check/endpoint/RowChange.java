@@ -1,11 +1,11 @@
 package io.lodestar.check.endpoint;
 
-import io.lodestar.check.event.Event.ProjectedDelivery;
-import io.lodestar.check.event.ItemRows;
-import io.lodestar.check.event.ProjectedRow;
-import io.lodestar.check.event.StreamedChange;
 import io.lodestar.client.Row;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.event.Event.ProjectedDelivery;
+import io.lodestar.testkit.event.ItemRows;
+import io.lodestar.testkit.event.ProjectedRow;
+import io.lodestar.testkit.event.StreamedChange;
 import org.jspecify.annotations.Nullable;
 
 /** One change, with the columns that its stream selected. */

@@ -1,8 +1,5 @@
 package io.lodestar.check.fault;
 
-import io.lodestar.check.event.Event.DeclaredLoss;
-import io.lodestar.check.event.Event.Failure;
-import io.lodestar.check.event.EventLog;
 import io.lodestar.client.Admin;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
@@ -13,6 +10,9 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
+import io.lodestar.testkit.event.Event.DeclaredLoss;
+import io.lodestar.testkit.event.Event.Failure;
+import io.lodestar.testkit.event.EventLog;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -1,10 +1,10 @@
 package io.lodestar.check.fault;
 
-import io.lodestar.check.event.EventLog;
-import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.load.Recorder;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.ProcessCluster;
+import io.lodestar.testkit.event.EventLog;
+import io.lodestar.testkit.event.ItemRows;
 import io.lodestar.testkit.process.ClockAgent;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.lodestar.check.load;
 
 import io.lodestar.check.endpoint.Endpoint;
-import io.lodestar.check.event.Operation;
 import io.lodestar.client.IdempotencyKeys;
+import io.lodestar.testkit.event.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.lodestar.check.load;
 
-import io.lodestar.check.event.Key;
-import io.lodestar.check.event.Operation;
+import io.lodestar.testkit.event.Key;
+import io.lodestar.testkit.event.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

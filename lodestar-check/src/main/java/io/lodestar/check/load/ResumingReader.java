@@ -2,7 +2,7 @@ package io.lodestar.check.load;
 
 import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.endpoint.UnavailableException;
-import io.lodestar.check.event.StreamQuery;
+import io.lodestar.testkit.event.StreamQuery;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;

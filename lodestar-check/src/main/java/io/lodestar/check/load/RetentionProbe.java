@@ -3,9 +3,6 @@ package io.lodestar.check.load;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.check.endpoint.ClientCredentials;
-import io.lodestar.check.event.Event.EarliestOffset;
-import io.lodestar.check.event.Event.ExpiringWrite;
-import io.lodestar.check.event.EventLog;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -13,6 +10,9 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.event.Event.EarliestOffset;
+import io.lodestar.testkit.event.Event.ExpiringWrite;
+import io.lodestar.testkit.event.EventLog;
 import java.time.Duration;
 import java.util.Map;
 

@@ -1,12 +1,12 @@
 package io.lodestar.check.load;
 
 import com.google.common.base.CharMatcher;
-import io.lodestar.check.event.CellValues;
-import io.lodestar.check.event.FilterTerm;
-import io.lodestar.check.event.Item;
-import io.lodestar.check.event.ItemRows;
-import io.lodestar.check.event.Operation;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.event.CellValues;
+import io.lodestar.testkit.event.FilterTerm;
+import io.lodestar.testkit.event.Item;
+import io.lodestar.testkit.event.ItemRows;
+import io.lodestar.testkit.event.Operation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

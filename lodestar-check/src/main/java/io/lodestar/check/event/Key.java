@@ -1,4 +1,0 @@
-package io.lodestar.check.event;
-
-/** A primary key. {@code owner} is the bucket key. */
-public record Key(long owner, long item) {}

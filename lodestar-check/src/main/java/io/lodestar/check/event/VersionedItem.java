@@ -1,4 +1,0 @@
-package io.lodestar.check.event;
-
-/** A row and the offset of the change that wrote it. */
-public record VersionedItem(Item item, long version) {}

@@ -1,2 +1,0 @@
-/** What clients sent and received, and the file that stores it. */
-package io.lodestar.check.event;

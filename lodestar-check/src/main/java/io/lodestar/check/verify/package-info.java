@@ -1,2 +1,0 @@
-/** The offline checks of a recording. */
-package io.lodestar.check.verify;

@@ -1,0 +1,2 @@
+/** The offline checks of a recording. */
+package io.lodestar.testkit.verify;
