@@ -112,6 +112,10 @@ class PlanAdmissionIT {
       strings = {
         "SELECT id, sku FROM orders WHERE nondeterministic(sku) > 1",
         "SELECT nondeterministic(id), sku FROM orders",
+        "SELECT o.id, p.sku FROM orders o JOIN products p ON p.id = o.sku AND nondeterministic(p.sku + o.id) > 1",
+        "SELECT id, sku FROM orders o WHERE EXISTS (SELECT 1 FROM products p WHERE p.id = o.sku AND nondeterministic(p.sku + o.id) > 1)",
+        "SELECT /*+ MULTI_JOIN(o, p, q) */ o.id, q.sku FROM orders o JOIN products p ON p.id = o.id JOIN orders q ON q.id = p.id AND nondeterministic(o.sku + q.sku) > 1",
+        "SELECT o.id, o.sku FROM (SELECT *, PROCTIME() now FROM orders) o LEFT JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.id = nondeterministic(o.sku)",
         "SELECT id, sku FROM orders WHERE CAST(sku AS STRING) || 'x' IN ('O''Brien', CAST(NOW() AS STRING), 'D''Arcy')",
         "SELECT sku, SUM(id) FROM TABLE(TUMBLE((SELECT *, PROCTIME() now FROM orders), DESCRIPTOR(now), INTERVAL '1' HOUR)) GROUP BY sku, window_start, window_end",
         "SELECT sku, SUM(id) FROM (SELECT *, PROCTIME() now FROM orders) GROUP BY sku, TUMBLE(now, INTERVAL '1' HOUR)",
@@ -121,6 +125,20 @@ class PlanAdmissionIT {
       })
   void refusesVolatileValuesOfUpdates(String query) {
     checkRefused(query, CHECKPOINTS, "differs between a row and its retraction");
+  }
+
+  /** The planner's descriptions do not quote names. */
+  @ParameterizedTest
+  @ValueSource(strings = {"it's", "size (", "a]", "net, gross", "a AS b"})
+  void columnNameHidesNoVolatileValue(String name) {
+    String query =
+        "SELECT sku, SUM(`%1$s`) FROM (SELECT id + 1 AS `%1$s`, %2$s AS sku FROM orders WHERE %3$s AND CAST(id AS STRING) || 'x' <> 'y') GROUP BY sku";
+    String message = "differs between a row and its retraction";
+
+    assertThat(explainInsert(query.formatted(name, "sku", "sku > 1"), CHECKPOINTS))
+        .contains("Writer");
+    checkRefused(query.formatted(name, "sku", "RAND() < 0.5"), CHECKPOINTS, message);
+    checkRefused(query.formatted(name, "RAND_INTEGER(9)", "sku > 1"), CHECKPOINTS, message);
   }
 
   @ParameterizedTest

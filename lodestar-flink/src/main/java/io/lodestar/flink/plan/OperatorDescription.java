@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.table.types.logical.RowType;
 
 /**
  * The planner's description of an operator, such as {@code [2]:Calc(select=[a, (b + 1) AS c])}. A
@@ -21,12 +23,17 @@ public record OperatorDescription(String text, String kind, Map<String, String> 
    */
   private static final Pattern STRING_LITERAL =
       Pattern.compile(
-          "'(?!w\\$).*?'(?=[),:\\]}]|\\.\\.| (?:[=<>]|(?:AS|AND|OR|IS) ))", Pattern.DOTALL);
+          "(?<![a-z])'(?!w\\$).*?'(?=[),:\\]}]|\\.\\.| (?:[=<>]|(?:AS|AND|OR|IS) ))",
+          Pattern.DOTALL);
 
   private static final Pattern OPERATOR =
       Pattern.compile("(?:\\[\\d+]:)?(\\w+)\\((.*)\\)", Pattern.DOTALL);
   private static final Pattern ATTRIBUTE = Pattern.compile("(\\w+)=\\[(.*)]", Pattern.DOTALL);
   private static final String ALIAS_SEPARATOR = " AS ";
+
+  /** The planner does not quote a column's name, so these would read as syntax. */
+  private static final Pattern AMBIGUOUS_NAME =
+      Pattern.compile("['()\\[\\]{},]|" + ALIAS_SEPARATOR);
 
   public static OperatorDescription parse(String text) {
     Matcher operator = OPERATOR.matcher(STRING_LITERAL.matcher(text).replaceAll("''"));
@@ -45,7 +52,17 @@ public record OperatorDescription(String text, String kind, Map<String, String> 
   }
 
   public static OperatorDescription of(Transformation<?> node) {
-    return parse(String.valueOf(node.getDescription()));
+    OperatorDescription parsed = parse(String.valueOf(node.getDescription()));
+    return hasAmbiguousName(node)
+            || node.getInputs().stream().anyMatch(OperatorDescription::hasAmbiguousName)
+        ? new OperatorDescription(parsed.text, parsed.kind, Map.of())
+        : parsed;
+  }
+
+  private static boolean hasAmbiguousName(Transformation<?> node) {
+    return node.getOutputType() instanceof InternalTypeInfo<?> type
+        && type.toLogicalType() instanceof RowType row
+        && row.getFieldNames().stream().anyMatch(AMBIGUOUS_NAME.asPredicate());
   }
 
   public List<String> listStringLiterals() {

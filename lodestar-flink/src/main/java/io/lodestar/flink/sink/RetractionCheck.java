@@ -15,8 +15,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.table.functions.UserDefinedFunction;
-import org.apache.flink.table.runtime.operators.CodeGenOperatorFactory;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
 
@@ -114,7 +112,7 @@ final class RetractionCheck {
   /** The planner chooses other functions and strategies for an input with retractions. */
   private static boolean consumesOnlyInserts(OperatorDescription operator) {
     String select = operator.getAttribute("select");
-    return !select.contains("_RETRACT")
+    return !operator.text().contains("_RETRACT")
         && (APPENDING_KIND.matcher(operator.kind()).matches()
             || operator.kind().equals("Deduplicate")
             || operator.getAttribute("strategy").startsWith("AppendFast")
@@ -147,7 +145,7 @@ final class RetractionCheck {
             operator,
             node.getName(),
             // The description does not tell which call is the function's.
-            callsNondeterministicFunction(implementation)
+            FunctionFinder.hasNondeterministicFunction(implementation)
                 ? FUNCTION_CALL.asPredicate()
                 : hasVolatileCall);
     return operator.kind().equals("LookupJoin") ? applyLookup(node, operator, output) : output;
@@ -157,18 +155,9 @@ final class RetractionCheck {
   private static boolean hasProcessingTimeWindows(
       Transformation<?> node, OperatorDescription operator) {
     return (operator.kind().endsWith("GroupWindowAggregate")
-            || operator.getAttribute("window").contains("time_col="))
+            || operator.text().contains("time_col=["))
         && node.getInputs().get(0).getOutputType() instanceof InternalTypeInfo<?> type
         && type.toRowType().getChildren().stream().noneMatch(LogicalTypeChecks::isRowtimeAttribute);
-  }
-
-  private static boolean callsNondeterministicFunction(Object implementation) {
-    return implementation instanceof CodeGenOperatorFactory<?> factory
-        && Arrays.stream(factory.getGeneratedClass().getReferences())
-            .anyMatch(
-                reference ->
-                    reference instanceof UserDefinedFunction function
-                        && !function.isDeterministic());
   }
 
   /** A left join passes each retraction, whatever it finds. */
