@@ -23,6 +23,7 @@
     <module>lodestar-cli</module>
     <module>lodestar-integration-test</module>
     <module>lodestar-flink</module>
+    <module>lodestar-spark</module>
     <module>lodestar-model-test</module>
   </modules>
 

@@ -42,5 +42,12 @@
       <artifactId>lodestar-core</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <!-- IcebergTools passes it to Spark. -->
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-spark</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,6 @@
 # Python and Spark returned wrong values from a damaged file
 
-Status: open.
+Status: ended by [the Spark jar](../spark-jar.md), which replaces the fixes and tests below where they concern Spark.
 
 - **Found by** an independent tester (a model) of history and its engines.
 - **Symptom:** One flipped bit in a page turned the price 788.93 into 1577.87, with no error.

@@ -1,6 +1,6 @@
 # A Spark stream with `Trigger.AvailableNow` fails 64 commits after its first run
 
-Status: open.
+Status: ended by [the Spark jar](../spark-jar.md), which replaces the fixes and tests below where they concern Spark.
 
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **Symptom:** Repeated runs with one checkpoint fail with `Cannot load current offset` or `older commits are not listed`, although the checkpoint is ten commits old. No change is returned wrongly.

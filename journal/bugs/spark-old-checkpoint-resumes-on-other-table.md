@@ -1,6 +1,6 @@
 # A Spark stream with an old checkpoint resumes on a re-created table
 
-Status: open.
+Status: ended by [the Spark jar](../spark-jar.md), which replaces the fixes and tests below where they concern Spark.
 
 - **Found by** an independent tester (a model), and reproduced by a developer (a model). It is the remainder of [an earlier fix](spark-stream-resumes-on-other-table.md).
 - **Symptom:** On build 4e0750cc, a stream read 3 changes, and its table was dropped, created again and given 5 changes. After the upgrade and 2 more, the stream returned 4 of those 7. On a table that was not dropped, it resumed exactly.

@@ -1,6 +1,6 @@
 # Spark ignores a reader's time travel options on a view
 
-Status: open.
+Status: ended by [the Spark jar](../spark-jar.md), which replaces the fixes and tests below where they concern Spark.
 
 - **Found by** an independent tester (a model) of the file formats.
 - **Symptom:** `spark.read.option("timestampAsOf", TIME).table("lodestar.default.NAME")` returned the current rows.

@@ -21,6 +21,12 @@ from lodestar_iceberg.spark import create_spark_settings, join_as_of
 
 uri, class_path = sys.argv[1:]
 settings = create_spark_settings(uri) | {
+    # Iceberg's extension must not affect Lodestar's catalog. The catalog `plain` is Iceberg's own.
+    "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+    "spark.sql.catalog.plain": "org.apache.iceberg.spark.SparkCatalog",
+    "spark.sql.catalog.plain.type": "rest",
+    "spark.sql.catalog.plain.uri": uri,
+    "spark.sql.catalog.plain.cache-enabled": "false",
     "spark.driver.host": "127.0.0.1",
     "spark.driver.extraClassPath": class_path,
     "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
@@ -35,13 +41,17 @@ spark = SparkSession.builder.master("local[2]").config(map=settings).getOrCreate
 
 
 def run_stream(
-    table: str, checkpoint: str, options: dict[str, str] | None = None, **trigger: bool
+    table: str,
+    checkpoint: str,
+    options: dict[str, str] | None = None,
+    catalog: str = "lodestar",
+    **trigger: bool,
 ) -> list[dict[str, object]]:
     """Returns the changes that a stream finds after its checkpoint."""
     rows: list[dict[str, object]] = []
     writer = (
         spark.readStream.options(**options or {})
-        .table(f"lodestar.default.{table}_changelog")
+        .table(f"{catalog}.default.{table}_changelog")
         .writeStream.option("checkpointLocation", f"checkpoints/{checkpoint}")
         .foreachBatch(lambda batch, _: rows.extend(row.asDict() for row in batch.collect()))
     )
@@ -59,6 +69,7 @@ def run_stream(
 names = {
     "catalog": lodestar_iceberg.load_catalog(uri),
     "spark": spark,
+    "DataFrame": DataFrame,
     "run_stream": run_stream,
     "join_as_of": join_as_of,
     "datetime": datetime,

@@ -31,6 +31,13 @@ import org.apache.iceberg.types.Types;
  * the changelog of {@link #ofLatestRows}.
  */
 public final class RowsView {
+  /**
+   * Only the catalog of lodestar-spark resolves this function, to true. Iceberg's own would ignore
+   * a reader's time travel options. The name is the only part of the error that the view chooses.
+   */
+  private static final String JAR_FUNCTION =
+      "default.`this view needs the jar lodestar-spark and the catalog class io.lodestar.spark.LodestarCatalog`";
+
   /** The end of the base from which a bucket is replayed; zeros if there is none. */
   private record Start(long offset, long timestamp) {}
 
@@ -210,7 +217,7 @@ public final class RowsView {
         .addObject()
         .put("type", "sql")
         .put("dialect", "spark")
-        .put("sql", createSql(table));
+        .put("sql", "SELECT * FROM (%s) WHERE %s()".formatted(createSql(table), JAR_FUNCTION));
     metadata
         .putArray("version-log")
         .addObject()

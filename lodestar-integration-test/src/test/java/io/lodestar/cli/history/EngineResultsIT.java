@@ -12,13 +12,14 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.ProcessCluster;
 import io.lodestar.testkit.process.IcebergTools;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -49,6 +50,10 @@ class EngineResultsIT {
   private static S3Scripts scripts;
   private static Lodestar client;
   private static Process python;
+  private static long oldSnapshotId;
+
+  /** A time at which the table items had only the ids 0 and 1, as in {@link #oldSnapshotId}. */
+  private static Instant oldTime;
 
   @BeforeAll
   static void startCluster() throws IOException {
@@ -76,6 +81,12 @@ class EngineResultsIT {
             .withValue("tag", new UUID(-1, 0))
             .withValue("payload", new byte[] {-1})
             .withValue("flag", true));
+    oldSnapshotId = fetchSnapshotId("items");
+    oldTime =
+        Timestamps.toInstant(
+            fetchIds(
+                    "spark.table('lodestar.default.items_changelog').selectExpr('unix_micros(_timestamp) id')")
+                .getLast());
     client.getAdmin().addColumn("items", Schema.parse("id INT, added INT", "id").getColumn(1));
     items = client.openTable("items");
     commitRow(items, createItem(2, "paid", -0.0).withValue("added", 2));
@@ -166,7 +177,10 @@ class EngineResultsIT {
     for (String scan : listPythonScans("page", "price > 0")) {
       assertFails(scan, location + ": column 'price' of row group 0 fails the checksum");
     }
-    assertFails("spark.table('lodestar.default.page')", "checksum");
+    assertFails(
+        "spark.table('lodestar.default.page')",
+        location + ": column 'price' of row group 0 fails the checksum");
+    assertFails("spark.table('plain.default.page_changelog')", "checksum");
   }
 
   @Test
@@ -179,7 +193,7 @@ class EngineResultsIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"manifest", "snapshot"})
-  void pythonReadsOfDamagedManifestFail(String kind) throws IOException {
+  void readsOfDamagedManifestFail(String kind) throws IOException {
     String name = kind + "_damage";
     Table table = createTable(name, "id BIGINT");
     commitRow(table, Row.of("id", 1L));
@@ -201,14 +215,19 @@ class EngineResultsIT {
     for (String scan : listPythonScans(name, "id > 0")) {
       assertFails(scan, kind + ".avro fails the checksum");
     }
+    assertFails(
+        "spark.table('lodestar.default.%s')".formatted(name), kind + ".avro fails the checksum");
   }
 
   @Test
-  @ExpectedFailure(bug = "python-skips-checksums", symptom = "wrong rows: \\[\\]")
   void sparkLosesNoRowToDamagedFooter() throws IOException {
-    writeDamagedFile("bounds", STOCK);
-    assertOneRowOrFailure(
-        "spark.table('lodestar.default.bounds').where('stock = %d')".formatted(STOCK));
+    String location = writeDamagedFile("bounds", STOCK);
+    for (String name : List.of("bounds", "bounds_changelog")) {
+      assertFails(
+          "spark.table('lodestar.default.%s').where('stock = %d')".formatted(name, STOCK),
+          location + ": the footer fails the checksum");
+    }
+    assertFails("run_stream('bounds', 'bounds')", "the footer fails the checksum");
   }
 
   @Test
@@ -223,45 +242,90 @@ class EngineResultsIT {
     assertThat(fetchIds("spark.table('lodestar.default.orders_changelog')")).hasSize(2);
   }
 
+  /** In each expression, ITEMS is the view, TIME is {@link #oldTime}, and SNAPSHOT its commit. */
   @ParameterizedTest
-  @CsvSource({"timestampAsOf, 2020-01-01", "VERSIONASOF, 1", "start-snapshot-id, 1"})
-  void pySparkRefusesTimeTravelOptionsOnView(String option, String value) throws IOException {
-    assertFails(
-        "spark.read.option('%s', '%s').table('lodestar.default.items').select('id')"
-            .formatted(option, value),
-        "read `NAME@TIME`");
+  @ValueSource(
+      strings = {
+        "spark.read.option('timestampAsOf', 'TIME').table('ITEMS')",
+        "spark.read.option('VERSIONASOF', SNAPSHOT).table('ITEMS')",
+        "spark.read.format('iceberg').option('timestampAsOf', 'TIME').load('ITEMS')",
+        "spark.read.option('timestampAsOf', 'TIME').table('lodestar.default.`items@bucket=0`')",
+        "spark.table('lodestar.default.`items@SNAPSHOT`')",
+        "spark.sql(\"FROM ITEMS TIMESTAMP AS OF 'TIME'\")",
+        "spark.sql('FROM ITEMS VERSION AS OF SNAPSHOT')",
+        "spark.sql(\"WITH old AS (FROM ITEMS WITH ('timestampAsOf' = 'TIME')) FROM old\")",
+        "spark.sql(\"SELECT * FROM ITEMS WHERE id <= (SELECT max(id) FROM ITEMS WITH ('timestampAsOf' = 'TIME'))\")",
+        "spark.sql('SELECT new.id FROM ITEMS new JOIN ITEMS VERSION AS OF SNAPSHOT old ON new.id = old.id')",
+        "spark.sql(\"FROM ITEMS WITH /* old */ ('timestampAsOf' = 'TIME')\")",
+        "spark.sql(\"FROM ITEMS WITH ('timestampAsOf' = {time})\", time='TIME')",
+        "spark.sql(\"FROM ITEMS WITH ('timestampAsOf' = :time)\", {'time': 'TIME'})",
+        "spark.sql(\"SELECT id, ? FROM IDENTIFIER(?) WITH ('a' = ']', versionAsOf SNAPSHOT)\", [1, 'ITEMS'])",
+        "spark.sql(\"FROM IDENTIFIER('ITEMS' || '') WITH (versionAsOf SNAPSHOT)\")",
+        "spark.sql(\"EXECUTE IMMEDIATE 'FROM ITEMS WITH (version' || 'AsOf SNAPSHOT)'\")",
+        "spark.sql('CREATE TEMPORARY VIEW old_items AS FROM ITEMS WITH (versionAsOf SNAPSHOT)') and spark.table('old_items')",
+        // Calls the JVM's session directly, as Scala and the spark-sql shell do.
+        "DataFrame(spark._jsparkSession.sql(\"FROM ITEMS WITH ('timestampAsOf' = 'TIME')\"), spark)"
+      })
+  void sparkAppliesTimeTravelToView(String template) throws IOException {
+    String expression =
+        template
+            .replaceAll("\\bITEMS\\b", "lodestar.default.items")
+            .replaceAll("\\bTIME\\b", oldTime.toString())
+            .replace("SNAPSHOT", String.valueOf(oldSnapshotId));
+    assertThat(fetchIds("(" + expression + ").select('id')")).containsExactly(0L, 1L);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "SELECT id FROM %s",
-    "WITH old AS (SELECT id FROM %s) FROM old",
-    "SELECT (SELECT max(id) FROM %s) id"
+    "items, start-snapshot-id, 1, the option start-snapshot-id does not apply",
+    "items, AS-OF-TIMESTAMP, 1, the option as-of-timestamp does not apply",
+    "items, branch, main, the option branch does not apply",
+    "items, versionAsOf, 1, expected a snapshot id",
+    "items, versionAsOf, 4611686018427387905, has no stored commit",
+    "items, timestampAsOf, 2999-01-01, 2999-01-01",
+    "items@tiered, timestampAsOf, 2020-01-01, already names a position",
+    "absent, timestampAsOf, 2020-01-01, TABLE_OR_VIEW_NOT_FOUND"
   })
-  void pySparkSqlRefusesTimeTravelOptionsOnView(String query) throws IOException {
-    String expression = "spark.sql(\"" + query + "\")";
+  void sparkRefusesOtherTimeTravelOnView(String name, String option, String value, String message)
+      throws IOException {
     assertFails(
-        expression.formatted("lodestar.default.items WITH ('timestampAsOf' = '2020-01-01')"),
-        "read `NAME@TIME`");
-    assertThat(fetchIds(expression.formatted("lodestar.default.items WITH ('locality' = 'false')")))
-        .contains(3L);
-    String changelog =
-        "lodestar.default.items_changelog WITH ('versionAsOf' = '%d')"
-            .formatted(fetchSnapshotId("items"));
-    assertThat(fetchIds(expression.formatted(changelog))).contains(3L);
+        "spark.read.option('%s', '%s').table('lodestar.default.`%s`')"
+            .formatted(option, value, name),
+        message);
+  }
+
+  @Test
+  void viewNeedsTheJarsCatalogButChangelogDoesNot() throws IOException {
+    for (String name : List.of("items", "`items@tiered`")) {
+      assertFails(
+          "spark.table('plain.default.%s')".formatted(name), "needs the jar lodestar-spark");
+    }
+    assertThat(fetchIds("spark.table('plain.default.items_changelog').select('id')")).hasSize(4);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "\"FROM lodestar.default.items WITH /* old */ ('timestampAsOf' = '2020-01-01')\"",
-        "\"FROM lodestar.default.items WITH ('timestampAsOf' = {time})\", time='2020-01-01'",
-        "\"FROM lodestar.default.items WITH ('timestampAsOf' = :time)\", {'time': '2020-01-01'}",
-        "\"SELECT ? FROM IDENTIFIER(?) WITH ('a' = ']', versionAsOf 1)\", [1, 'lodestar.default.items']",
-        "\"EXECUTE IMMEDIATE 'FROM lodestar.default.items WITH (versionAsOf 1)'\""
+        "spark.read.option('locality', 'false').table('lodestar.default.items').select('id')",
+        "(rows := spark.table('lodestar.default.items')).join(rows, 'id').select('id')",
+        "spark.sql('SELECT a.id FROM lodestar.default.items a JOIN lodestar.default.items b ON a.id = 3 - b.id')",
+        "spark.sql('SELECT lodestar.default.items.id FROM lodestar.default.items')",
+        "spark.sql('SELECT id FROM lodestar.default.items a WHERE EXISTS (SELECT 1 FROM lodestar.default.items WHERE id = 3 - a.id)')"
       })
-  void pySparkSqlRefusesOtherSpellingsOfTimeTravelOptions(String arguments) throws IOException {
-    assertFails("spark.sql(" + arguments + ")", "read `NAME@TIME`");
+  void viewResolvesLikeATable(String expression) throws IOException {
+    assertThat(fetchIds(expression)).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void sparkListsAndDescribesViewsButWritesNone() throws IOException {
+    assertThat(evaluate("spark.sql(\"SHOW TABLES IN lodestar.default LIKE 'items*'\")"))
+        .extracting(row -> row.get("tableName").asText())
+        .containsExactlyInAnyOrder("items", "items_changelog");
+    assertThat(evaluate("spark.sql('DESCRIBE lodestar.default.items')")).hasSize(13);
+    assertFails(
+        "spark.sql('INSERT INTO lodestar.default.items (id) VALUES (9)')", "does not support");
+    assertFails("spark.sql('DELETE FROM lodestar.default.items')", "read-only");
+    assertFails("spark.readStream.table('lodestar.default.items')", "read NAME_changelog");
   }
 
   @Test
@@ -276,29 +340,20 @@ class EngineResultsIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "spark-view-ignores-time-travel", symptom = "4 rows before the table")
-  void sparkSqlAppliesOrRefusesTimeTravelOptionsOnView() throws IOException {
-    String query =
-        "SELECT count(*) total FROM lodestar.default.items WITH ('timestampAsOf' = '2020-01-01')";
-    // Calls the JVM's session directly, as Scala and the spark-sql shell do.
-    String expression =
-        "[{'total': spark._jsparkSession.sql(\"" + query + "\").first().getLong(0)}]";
-    int total = scripts.submitLine(python, expression).getFirst().path("total").asInt();
-    assertThat(total).withFailMessage("%d rows before the table existed", total).isZero();
-  }
-
-  @Test
   void streamRefusesTheCheckpointOfAnotherTable() throws IOException {
     commitIds(createTable("renewed", "id BIGINT"), 0, 3);
     String stream = "run_stream('renewed', 'renewed')";
+    String plainStream = "run_stream('renewed', 'renewed_plain', catalog='plain')";
     assertThat(fetchIds(stream)).containsExactly(0L, 1L, 2L);
+    assertThat(fetchIds(plainStream)).containsExactly(0L, 1L, 2L);
     long snapshotId = fetchSnapshotId("renewed");
     String pinned = "spark.table('lodestar.default.`renewed_changelog@%d`')".formatted(snapshotId);
     assertThat(fetchIds(pinned)).hasSize(3);
 
     client.getAdmin().dropTable("renewed");
     commitIds(createTable("renewed", "id BIGINT"), 100, 106);
-    assertFails(stream, "Cannot load current offset at snapshot " + snapshotId);
+    assertFails(stream, "is that of another table");
+    assertFails(plainStream, "Cannot load current offset at snapshot " + snapshotId);
     assertFails(pinned, "TABLE_OR_VIEW_NOT_FOUND");
   }
 
@@ -317,16 +372,41 @@ class EngineResultsIT {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "spark-available-now-fails-after-64-commits",
-      symptom = "Cannot load current offset|older commits are not listed")
   void availableNowStreamResumesFromRecentCheckpoint() throws IOException {
     Table table = createTable("periodic", "id BIGINT");
+    String stream = "run_stream('periodic', 'periodic', %s, availableNow=True)";
+    assertThat(fetchIds(stream.formatted("{}"))).isEmpty();
     for (int start = 0; start < 70; start += 35) {
       commitIds(table, start, start + 35);
 
-      assertThat(fetchIds("run_stream('periodic', 'periodic', availableNow=True)")).hasSize(35);
+      assertThat(fetchIds(stream.formatted("{}")))
+          .isEqualTo(LongStream.range(start, start + 35).boxed().toList());
     }
+    assertThat(fetchIds(stream.formatted("{}"))).isEmpty();
+    commitIds(table, 70, 73);
+    String limits =
+        "{'streaming-max-files-per-micro-batch': '1', 'async-micro-batch-planning-enabled': 'true'}";
+    assertThat(fetchIds(stream.formatted(limits))).containsExactly(70L, 71L, 72L);
+  }
+
+  @Test
+  void streamResumesCheckpointOfIcebergsCatalogUnlessItsIdsAreAmbiguous() throws IOException {
+    Table table = createTable("upgraded", "id BIGINT");
+    commitIds(table, 0, 1);
+    assertThat(fetchIds("run_stream('upgraded', 'upgraded', catalog='plain')")).containsExactly(0L);
+    commitIds(table, 1, 2);
+    assertThat(fetchIds("run_stream('upgraded', 'upgraded')")).containsExactly(1L);
+
+    // Before release 0.3.0, a snapshot's id was its sequence.
+    Path offsets = directory.resolve("checkpoints/upgraded/offsets/1");
+    Files.writeString(
+        offsets,
+        Files.readString(offsets).replace(String.valueOf(fetchSnapshotId("upgraded")), "2"));
+    Files.delete(offsets.resolveSibling(".1.crc"));
+    assertFails("run_stream('upgraded', 'upgraded')", "set the option trust-old-checkpoint=true");
+    assertFails(
+        "run_stream('upgraded', 'upgraded', {'trust-old-checkpoint': 'true'})",
+        "Cannot load current offset at snapshot 2,");
   }
 
   @Test
@@ -433,10 +513,5 @@ class EngineResultsIT {
 
   private static void assertFails(String expression, String message) throws IOException {
     scripts.assertFails(python, expression, message);
-  }
-
-  private static void assertOneRowOrFailure(String expression) throws IOException {
-    List<JsonNode> rows = scripts.submitLine(python, expression);
-    assertThat(rows).withFailMessage("wrong rows: %s", rows).hasSize(1);
   }
 }

@@ -122,15 +122,15 @@ class IcebergReadersIT {
           querySpark(spark, "SELECT * FROM lodestar.default.`" + snapshot + "`"), compacted);
       verifySnapshot(scanWithPyIceberg(snapshot), compacted);
       assertThat(scanWithPyIceberg("stock_changelog", "_bucket == 1 and _offset < 10")).hasSize(10);
-      assertThat(querySpark(spark, "SHOW TABLES IN lodestar.default")).hasSize(1);
+      assertThat(querySpark(spark, "SHOW TABLES IN lodestar.default")).hasSize(2);
       verifyAggregates(spark, "`" + snapshot + "`");
       verifyAggregates(spark, "stock_changelog");
       verifyOlderRows(spark, beforeBases);
       verifyOlderRows(spark, afterBases);
-      scripts.assertFails(
-          spark,
-          "SELECT * FROM lodestar.default.stock TIMESTAMP AS OF '" + beforeBases + "'",
-          "stock");
+      verifyRows(
+          querySpark(
+              spark, "SELECT * FROM lodestar.default.stock TIMESTAMP AS OF '" + beforeBases + "'"),
+          table.newScan().asOfTime(beforeBases));
 
       client.getAdmin().setTableOptionsAndExpireHistory("stock", Map.of("retention", "1s"));
       inspector.awaitHead("all changes have expired", head -> head.segments().isEmpty());

@@ -30,7 +30,7 @@ public final class SparkEngine implements SqlEngine, Closeable {
     process =
         new PythonProcess(
             cluster.getDirectory(),
-            List.of(cluster.getCatalogUri(), IcebergTools.SPARK_RUNTIME_JAR.toString()));
+            List.of(cluster.getCatalogUri(), IcebergTools.SPARK_CLASS_PATH));
   }
 
   public void checkRelations(RandomTable table, Random random) {

@@ -51,7 +51,9 @@ public final class IcebergCatalog implements HttpHandler {
   private static final long MAX_SEQUENCE = 999_999_999_999L;
   private static final Pattern TABLE_SYNTAX =
       Pattern.compile(
-          "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12}|[1-8]\\d{18})(?:@([-0-9a-f]{36})("
+          "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12}|"
+              + ViewName.SNAPSHOT_ID_SYNTAX
+              + ")(?:@([-0-9a-f]{36})("
               + ViewRefresh.SUFFIX
               + ")?)?)?");
   private static final List<String> ENDPOINTS =
@@ -269,7 +271,18 @@ public final class IcebergCatalog implements HttpHandler {
         parts.listTimes().stream()
             .map(time -> AsOfPosition.resolve(client.get(), table, time))
             .toList();
-    RangeIndex index = requireNonNull(readHistory(reader -> reader.openIndex(table)));
+    Long snapshotId = parts.findSnapshotId();
+    RangeIndex index =
+        readHistory(
+            reader ->
+                snapshotId == null
+                    ? reader.openIndex(table)
+                    : findCommit(reader, table, snapshotId));
+    if (index == null) {
+      throw CatalogException.newBadRequest(
+          "table '%s' has no stored commit with the snapshot id %d"
+              .formatted(table.name(), snapshotId));
+    }
     RowsView view;
     if (parts.position() == null) {
       checkLag(table.name(), table, index);

@@ -10,12 +10,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of {@code TABLE[@tiered|@TIME|@START..END][@bucket=B,...]}.
+ * The parts of {@code TABLE[@tiered|@SNAPSHOT_ID|@TIME|@START..END][@bucket=B,...]}.
  *
  * @param position the text after the first {@code @}, unless that selects buckets
  */
 record ViewName(String table, @Nullable String position, @Nullable String buckets) {
   static final String TIERED = "tiered";
+  static final String SNAPSHOT_ID_SYNTAX = "[1-8]\\d{18}";
 
   private static final Pattern SYNTAX =
       Pattern.compile("(\\w+)(?:@(?!bucket=)([^@]+))?(?:@bucket=([^@]*))?");
@@ -26,9 +27,14 @@ record ViewName(String table, @Nullable String position, @Nullable String bucket
     return parts.matches() ? new ViewName(parts.group(1), parts.group(2), parts.group(3)) : null;
   }
 
-  /** Returns no time for the tiered rows, one for older rows, and two for versions. */
+  /** Returns the id of the changelog's snapshot whose commit the name selects, if any. */
+  @Nullable Long findSnapshotId() {
+    return position != null && position.matches(SNAPSHOT_ID_SYNTAX) ? Long.valueOf(position) : null;
+  }
+
+  /** Returns no time for the rows of a commit, one for older rows, and two for versions. */
   List<String> listTimes() {
-    return position == null || position.equals(TIERED)
+    return position == null || position.equals(TIERED) || findSnapshotId() != null
         ? List.of()
         : Splitter.on("..").limit(2).splitToList(position);
   }

@@ -14,11 +14,15 @@ public final class IcebergTools {
 
   private static final Path TOOLS = PROJECT_ROOT.resolve("build/tools");
 
-  public static final Path SPARK_RUNTIME_JAR = TOOLS.resolve("iceberg-spark-runtime-4.1_2.13.jar");
+  /** The jars of Iceberg and Lodestar for Spark. */
+  public static final String SPARK_CLASS_PATH =
+      TOOLS.resolve("iceberg-spark-runtime-4.1_2.13.jar")
+          + File.pathSeparator
+          + PROJECT_ROOT.resolve("lodestar-spark/target/classes");
 
   /** Also has what Spark needs for S3. */
   public static final String S3_CLASS_PATH =
-      SPARK_RUNTIME_JAR + File.pathSeparator + TOOLS.resolve("iceberg-aws-bundle.jar");
+      SPARK_CLASS_PATH + File.pathSeparator + TOOLS.resolve("iceberg-aws-bundle.jar");
 
   private IcebergTools() {}
 
