@@ -203,13 +203,17 @@ public final class LocalCluster {
     nodes.forEach(LocalNode::stop);
   }
 
+  /** Returns the distinct cluster ids in the nodes' data directories. */
+  List<UUID> listStoredClusterIds() {
+    return nodes.stream().flatMap(node -> node.readClusterId().stream()).distinct().toList();
+  }
+
   /** This directory holds all members, so no cluster exists if none of them runs or has data. */
   private void chooseClusterId() {
     if (spec.settings().containsKey(Settings.CLUSTER_ID.name())) {
       return;
     }
-    Optional<UUID> storedId =
-        nodes.stream().flatMap(node -> node.readClusterId().stream()).findFirst();
+    Optional<UUID> storedId = listStoredClusterIds().stream().findFirst();
     if (storedId.isEmpty() && nodes.stream().noneMatch(LocalNode::isRunning)) {
       clusterId = UUID.randomUUID();
       needsInit = true;

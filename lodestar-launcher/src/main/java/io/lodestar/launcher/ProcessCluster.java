@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -219,14 +220,10 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Deletes the WAL witnesses of a node that is down, as a reboot does. */
   public void deleteWitnesses(int nodeId) {
-    Path dataDirectory = getIdleDataDirectory(nodeId);
-    if (!Files.exists(dataDirectory)) {
-      return;
-    }
-    // Each WAL is at most two levels down, and no other directory has a witness.
-    try (Stream<Path> paths = Files.walk(dataDirectory, 2)) {
-      for (Path path : paths.filter(Files::isDirectory).toList()) {
-        Witness.deleteDefault(path);
+    checkState(!getNode(nodeId).isRunning(), "node %s is running", nodeId);
+    try {
+      for (UUID clusterId : cluster.listStoredClusterIds()) {
+        Witness.deleteDefault(clusterId, nodeId);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

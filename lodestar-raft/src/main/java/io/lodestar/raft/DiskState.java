@@ -11,6 +11,9 @@ public enum DiskState {
   /** The replica recovers only because its disk has no proof, as after a reboot. */
   UNPROVEN,
 
+  /** A later disk of the node has run, but this one has every log, so an operator may choose it. */
+  SUPERSEDED,
+
   /** The disk is known to be old, empty or damaged. */
   DATA_LOST;
 

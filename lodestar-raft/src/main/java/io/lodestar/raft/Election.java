@@ -162,6 +162,9 @@ final class Election {
       return false;
     }
     votersIntact &= response.intact();
+    if (response.awaitsHistory() && voterId != state.selfId) {
+      state.setAwaitsHistory(true);
+    }
     return voteTerm == state.term
         && votes.add(voterId)
         && votes.contains(state.selfId)
@@ -216,11 +219,19 @@ final class Election {
   }
 
   private VoteResponse createVote() {
-    return new VoteResponse(state.term, state.term, false, true, recovery.isIntact());
+    return new VoteResponse(
+        state.term,
+        state.term,
+        false,
+        true,
+        recovery.isIntact(),
+        /* dropped= */ false,
+        state.awaitsHistory);
   }
 
   private boolean canCampaign() {
     return !state.recovering
+        && recovery.canParticipate()
         && recovery.trustsQuorum()
         && state.membership.getVoters().contains(state.selfId)
         && state.context.canLead();

@@ -10,6 +10,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param dataLost true while a recovering replica is known to lack what it may have acknowledged
  * @param unproven true if the replica is recovering only because its disk could not be proven
  * @param commitIndex a lower bound, stored from the append of a configuration until its commit
+ * @param awaitsHistory true if a majority recovered from disks that may all be backups, and this
+ *     log has not been compared with history since
  */
 public record HardState(
     long term,
@@ -17,7 +19,9 @@ public record HardState(
     boolean recovering,
     boolean dataLost,
     boolean unproven,
-    long commitIndex) {
+    long commitIndex,
+    Incarnations incarnations,
+    boolean awaitsHistory) {
   public static final int NO_VOTE = 0;
 
   /** A vote that may have been cast and forgotten. */
@@ -35,6 +39,17 @@ public record HardState(
         unproven);
   }
 
+  /** Creates the state of a replica whose group has never recovered. */
+  public HardState(
+      long term,
+      int votedFor,
+      boolean recovering,
+      boolean dataLost,
+      boolean unproven,
+      long commitIndex) {
+    this(term, votedFor, recovering, dataLost, unproven, commitIndex, Incarnations.NONE, false);
+  }
+
   /** Returns whether the term has not fallen, and no vote in the same term has changed. */
   boolean canFollow(HardState previous) {
     return term == previous.term
@@ -45,6 +60,14 @@ public record HardState(
   /** Returns this state for a disk that is not proven current, or known not to be. */
   public HardState markRecovering(boolean knownLoss) {
     boolean isOnlyUnproven = !knownLoss && (unproven || !recovering);
-    return new HardState(term, votedFor, true, dataLost || knownLoss, isOnlyUnproven, commitIndex);
+    return new HardState(
+        term,
+        votedFor,
+        true,
+        dataLost || knownLoss,
+        isOnlyUnproven,
+        commitIndex,
+        incarnations,
+        awaitsHistory);
   }
 }

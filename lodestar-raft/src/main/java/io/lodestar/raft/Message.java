@@ -37,6 +37,7 @@ public sealed interface Message {
    * @param intact true if the candidate's log covers every entry that this voter helped to commit
    * @param dropped whether the voter knows that the group is being deleted. The host sets and reads
    *     it.
+   * @param awaitsHistory see {@link HardState#awaitsHistory}
    */
   record VoteResponse(
       long term,
@@ -44,20 +45,17 @@ public sealed interface Message {
       boolean preVote,
       boolean granted,
       boolean intact,
-      boolean dropped)
+      boolean dropped,
+      boolean awaitsHistory)
       implements Message {
-    public VoteResponse(
-        long term, long requestTerm, boolean preVote, boolean granted, boolean intact) {
-      this(term, requestTerm, preVote, granted, intact, /* dropped= */ false);
-    }
-
     /** Creates a refusal, or the answer to a pre-vote. */
     public VoteResponse(long term, long requestTerm, boolean preVote, boolean granted) {
-      this(term, requestTerm, preVote, granted, false);
+      this(term, requestTerm, preVote, granted, false, false, false);
     }
 
     public VoteResponse withDrop() {
-      return new VoteResponse(term, requestTerm, preVote, granted, intact, /* dropped= */ true);
+      return new VoteResponse(
+          term, requestTerm, preVote, granted, intact, /* dropped= */ true, awaitsHistory);
     }
   }
 
@@ -70,8 +68,10 @@ public sealed interface Message {
    * Asks what a recovering replica may have forgotten.
    *
    * @param firstRound true if the sender has completed no round since it started
+   * @param incarnation the sender's new incarnation, which it has fsynced, or 0
    */
-  record RecoveryRequest(long term, long nonce, boolean firstRound) implements Message {}
+  record RecoveryRequest(long term, long nonce, boolean firstRound, long incarnation)
+      implements Message {}
 
   /**
    * Answers a {@link RecoveryRequest} with fsynced state.
@@ -82,6 +82,8 @@ public sealed interface Message {
    * @param lostNodes the nodes that the sender knows to be declared lost
    * @param recreatedVersion the version of the sender's placement if its replica has lost or
    *     deleted a log and is still recovering, so that it may have forgotten configurations; else 0
+   * @param knowsIncarnations true if {@code incarnations} has all that have taken part in the group
+   * @param mayBeBackup true if the sender's disk is unproven, or awaits the comparison with history
    */
   record RecoveryResponse(
       long term,
@@ -91,6 +93,9 @@ public sealed interface Message {
       Configuration committed,
       Configuration latest,
       List<Integer> lostNodes,
-      long recreatedVersion)
+      long recreatedVersion,
+      Incarnations incarnations,
+      boolean knowsIncarnations,
+      boolean mayBeBackup)
       implements Message {}
 }

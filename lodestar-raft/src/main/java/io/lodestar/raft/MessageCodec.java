@@ -77,6 +77,7 @@ public final class MessageCodec {
         out.writeBoolean(response.granted());
         out.writeBoolean(response.intact());
         out.writeBoolean(response.dropped());
+        out.writeBoolean(response.awaitsHistory());
       }
       case TimeoutNow timeout -> {
         writeHeader(out, TIMEOUT_NOW, message);
@@ -86,6 +87,7 @@ public final class MessageCodec {
         writeHeader(out, RECOVERY_REQUEST, message);
         out.writeLong(request.nonce());
         out.writeBoolean(request.firstRound());
+        out.writeVarLong(request.incarnation());
       }
       case RecoveryResponse response -> {
         writeHeader(out, RECOVERY_RESPONSE, message);
@@ -96,6 +98,9 @@ public final class MessageCodec {
         response.latest().writeTo(out);
         Configuration.writeNodeIds(out, response.lostNodes());
         out.writeVarLong(response.recreatedVersion());
+        response.incarnations().writeTo(out);
+        out.writeBoolean(response.knowsIncarnations());
+        out.writeBoolean(response.mayBeBackup());
       }
     }
   }
@@ -165,9 +170,11 @@ public final class MessageCodec {
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
+              in.readBoolean(),
               in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(term, readReadiness(in));
-      case RECOVERY_REQUEST -> new RecoveryRequest(term, in.readLong(), in.readBoolean());
+      case RECOVERY_REQUEST ->
+          new RecoveryRequest(term, in.readLong(), in.readBoolean(), readUnsigned(in));
       case RECOVERY_RESPONSE ->
           new RecoveryResponse(
               term,
@@ -177,7 +184,10 @@ public final class MessageCodec {
               Configuration.readFrom(in),
               Configuration.readFrom(in),
               Configuration.readNodeIds(in),
-              in.readVarLong());
+              in.readVarLong(),
+              Incarnations.readFrom(in),
+              in.readBoolean(),
+              in.readBoolean());
       default -> throw new MalformedDataException("unknown Raft message type=" + type);
     };
   }

@@ -89,5 +89,8 @@ public interface RaftContext {
     return stored;
   }
 
+  /** Reports that peers know a later disk of this node, so its other replicas may be old too. */
+  default void onSuperseded() {}
+
   RandomGenerator getRandom();
 }

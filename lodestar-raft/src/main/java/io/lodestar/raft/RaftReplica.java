@@ -49,7 +49,16 @@ public final class RaftReplica {
         && log.getLastIndex() == 0
         && log.getStart().configuration().voters().isEmpty()) {
       HardState stored = log.getHardState();
-      log.setHardState(new HardState(stored.term(), stored.votedFor(), true, false, false, 0));
+      log.setHardState(
+          new HardState(
+              stored.term(),
+              stored.votedFor(),
+              true,
+              false,
+              false,
+              0,
+              stored.incarnations(),
+              stored.awaitsHistory()));
       var initial = new Configuration(0, 0, placement.voters(), List.of(), placement.version(), 0);
       log.reset(LogStart.createInitial(initial));
     }
@@ -131,10 +140,28 @@ public final class RaftReplica {
    * lack of that proof goes on as in plain Raft; any other is unaffected.
    */
   public void confirmDisk() {
+    state.setAwaitsHistory(false);
     if (state.unproven) {
       state.advanceCommitIndex(state.appliedIndex);
       recovery.confirmDisk();
     }
+  }
+
+  /** Reports that a later disk of this node has run. The replica recovers like an old one. */
+  public void markSuperseded() {
+    if (!state.dataLost) {
+      roles.markDataLost();
+    }
+  }
+
+  /** See {@link HardState#awaitsHistory}. A leader must not serve meanwhile. */
+  public boolean awaitsHistory() {
+    return state.awaitsHistory;
+  }
+
+  /** Reports that the log continues the history that was read after the recovery. */
+  public void markComparedWithHistory() {
+    state.setAwaitsHistory(false);
   }
 
   /** Returns whether the replica counts as old only by its mark, which an operator may override. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  * entry that the replica helped to commit is then at or before the best of those log ends, the
  * <em>bound</em>, and any term that it voted in is at most the highest of those terms. Learners are
  * asked too, because one may have been promoted by an entry that only it and this replica held.
+ *
+ * <p>A second round then has all of them store its new {@linkplain Incarnations incarnation}.
  */
 final class Recovery {
   private final ReplicaState state;
   private final LogReplacement replacement;
+  private final IncarnationCheck check;
   private final Map<Integer, RecoveryResponse> answers = new TreeMap<>();
   private final Set<Integer> contactedNodes = new TreeSet<>();
   private long nonce;
@@ -39,15 +43,31 @@ final class Recovery {
   /** True while this replica is its node's first of the group, and has taken no part in it. */
   private boolean isFirstIncarnation;
 
+  /** True until this process has started the incarnation that its disk requires. */
+  private boolean needsIncarnation;
+
+  /** The incarnation that this process has started, or 0. */
+  private long startedIncarnation;
+
   /** The last epoch in which a round may have ended without the answer of a lost member, or -1. */
   private int incompleteEpoch = -1;
 
   Recovery(ReplicaState state) {
     this.state = state;
     replacement = new LogReplacement(state);
+    check = new IncarnationCheck(state);
     if (state.membership.hasLostMember(state.commitIndex)) {
       // An earlier process may have completed such a round.
       incompleteEpoch = state.membership.getLatest().epoch();
+    }
+  }
+
+  void start() {
+    needsIncarnation = state.recovering;
+    if (state.recovering) {
+      startRound();
+    } else {
+      check.start();
     }
   }
 
@@ -58,7 +78,7 @@ final class Recovery {
 
   /** Returns true if the replica may vote, acknowledge and confirm a leader. */
   boolean canParticipate() {
-    return !state.recovering || bound != null;
+    return state.recovering ? bound != null : check.isPassed();
   }
 
   boolean reachesBound(TermAndIndex logEnd) {
@@ -89,6 +109,10 @@ final class Recovery {
   /** Takes an operator's word that an unproven disk is the original. */
   void confirmDisk() {
     if (hasConfiguration()) {
+      if (needsIncarnation) {
+        startIncarnation();
+        sendRequests();
+      }
       clearMark();
     } else {
       markFirstIncarnation();
@@ -121,6 +145,7 @@ final class Recovery {
 
   /** Sets the mark, and takes no part until a new round is complete. */
   void restart() {
+    check.cancel();
     state.hasVolatileMark = false;
     state.recovering = true;
     state.saveHardState();
@@ -128,7 +153,29 @@ final class Recovery {
     startRound();
   }
 
-  void startRound() {
+  /** Returns true if {@code response} shows that a later disk of this node has taken part. */
+  boolean showsLaterIncarnation(RecoveryResponse response) {
+    // A replica that was removed and added again has forgotten its number without any loss.
+    return response.incarnations().getNumber(state.selfId) > state.getOwnIncarnation()
+        && (!state.recovering || state.unproven || isFirstIncarnation || state.hasVolatileMark);
+  }
+
+  /** Recovers like a disk that is known to be old. */
+  void markDataLost() {
+    state.dataLost = true;
+    state.unproven = false;
+    isFirstIncarnation = false;
+    needsIncarnation = true;
+    restart();
+  }
+
+  private void startIncarnation() {
+    needsIncarnation = false;
+    startedIncarnation = state.getOwnIncarnation() + 1;
+    state.mergeIncarnations(Incarnations.of(state.selfId, startedIncarnation));
+  }
+
+  private void startRound() {
     nonce = state.context.getRandom().nextLong();
     answers.clear();
     contactedNodes.clear();
@@ -138,6 +185,10 @@ final class Recovery {
   }
 
   void tick() {
+    if (!state.recovering) {
+      check.tick();
+      return;
+    }
     elapsedTicks++;
     if (elapsedTicks % state.options.electionTicks() == 0) {
       if (isFirstIncarnation && hasConfiguration()) {
@@ -172,6 +223,7 @@ final class Recovery {
 
   void onRequest(int nodeId, RecoveryRequest request) {
     replacement.onRecoveryRequest(nodeId);
+    state.mergeIncarnations(Incarnations.of(nodeId, request.incarnation()));
     state.sendAfterSync(nodeId, createAnswer(request.nonce()));
   }
 
@@ -180,6 +232,7 @@ final class Recovery {
    * the only way to the group when the whole placement consists of empty replicas.
    */
   void onContact(int nodeId) {
+    check.onContact(nodeId);
     if (roundOpen && !answers.containsKey(nodeId) && contactedNodes.add(nodeId)) {
       sendRequest(nodeId);
     }
@@ -198,6 +251,7 @@ final class Recovery {
   }
 
   void onResponse(int nodeId, RecoveryResponse response) {
+    check.onResponse(nodeId, response);
     if (!roundOpen || response.nonce() != nonce) {
       return;
     }
@@ -270,6 +324,14 @@ final class Recovery {
         || !listMajorityWithLostData().isEmpty()) {
       return;
     }
+    if (needsIncarnation && !isFirstIncarnation) {
+      startIncarnation();
+      startRound();
+      return;
+    }
+    if (bound == null && hasMajorityOfPossibleBackups()) {
+      state.setAwaitsHistory(true);
+    }
     TermAndIndex bestLogEnd = findBestLogEnd(members);
     long highestTerm =
         answers.values().stream().mapToLong(RecoveryResponse::term).reduce(state.term, Math::max);
@@ -285,6 +347,7 @@ final class Recovery {
     }
     bound = bestLogEnd;
     isFirstIncarnation = false;
+    needsIncarnation = false;
     lostNodesChecked = true;
     roundOpen = false;
     clearMarkIfCaughtUp();
@@ -317,8 +380,24 @@ final class Recovery {
    * every disk that held it, and only declaring one of them lost, which starts an epoch, goes on.
    */
   private List<Integer> listMajorityWithLostData() {
+    return findMajority(this::hasLostData);
+  }
+
+  /** An entry may then be gone from all logs, and only history can show that. */
+  private boolean hasMajorityOfPossibleBackups() {
+    return !findMajority(
+            nodeId -> {
+              RecoveryResponse answer =
+                  nodeId == state.selfId ? createAnswer(nonce) : answers.get(nodeId);
+              return answer != null && (answer.mayBeBackup() || answer.dataLost());
+            })
+        .isEmpty();
+  }
+
+  /** Returns the voters that meet {@code condition}, if they are a majority of a configuration. */
+  private List<Integer> findMajority(Predicate<Integer> condition) {
     for (Configuration configuration : listConfigurations()) {
-      List<Integer> voters = configuration.voters().stream().filter(this::hasLostData).toList();
+      List<Integer> voters = configuration.voters().stream().filter(condition).toList();
       if (voters.size() > configuration.voters().size() / 2) {
         return voters;
       }
@@ -412,8 +491,15 @@ final class Recovery {
   }
 
   private void sendRequest(int nodeId) {
-    if (nodeId != state.selfId) {
-      state.send(nodeId, new RecoveryRequest(state.term, nonce, bound == null));
+    if (nodeId == state.selfId) {
+      return;
+    }
+    var request = new RecoveryRequest(state.term, nonce, bound == null, startedIncarnation);
+    if (startedIncarnation == 0) {
+      state.send(nodeId, request);
+    } else {
+      // After a crash, the peer's record would otherwise expose this very disk as an old one.
+      state.sendAfterSync(nodeId, request);
     }
   }
 
@@ -426,6 +512,9 @@ final class Recovery {
         state.membership.getCommitted(state.commitIndex),
         state.membership.getLatest(),
         state.context.getLostNodes().stream().sorted().toList(),
-        getRecreatedVersion());
+        getRecreatedVersion(),
+        state.incarnations,
+        canParticipate() && !check.isOpen(),
+        state.unproven || state.awaitsHistory);
   }
 }

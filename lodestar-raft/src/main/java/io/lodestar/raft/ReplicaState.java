@@ -33,6 +33,8 @@ final class ReplicaState {
   boolean recovering;
   boolean dataLost;
   boolean unproven;
+  Incarnations incarnations;
+  boolean awaitsHistory;
   int leaderId = NodeInfo.NO_NODE;
   Placement placement;
 
@@ -104,6 +106,8 @@ final class ReplicaState {
     durableRecovering = recovering;
     dataLost = hardState.dataLost();
     unproven = hardState.unproven();
+    incarnations = hardState.incarnations();
+    awaitsHistory = hardState.awaitsHistory();
     durableIndex = log.getLastIndex();
     appliedIndex = log.getStartIndex();
     commitIndex = Math.clamp(hardState.commitIndex(), appliedIndex, durableIndex);
@@ -184,7 +188,14 @@ final class ReplicaState {
   void saveHardState() {
     var hardState =
         new HardState(
-            term, votedFor, recovering && !hasVolatileMark, dataLost, unproven, intactCommitIndex);
+            term,
+            votedFor,
+            recovering && !hasVolatileMark,
+            dataLost,
+            unproven,
+            intactCommitIndex,
+            incarnations,
+            awaitsHistory);
     checkState(
         hardState.canFollow(savedHardState),
         "group=%s would lower its term or vote twice in one: %s follows %s",
@@ -195,6 +206,25 @@ final class ReplicaState {
     bytesSinceSave = 0;
     log.setHardState(hardState);
     syncNeeded = true;
+  }
+
+  long getOwnIncarnation() {
+    return incarnations.getNumber(selfId);
+  }
+
+  void mergeIncarnations(Incarnations reported) {
+    Incarnations merged = incarnations.mergeWith(reported);
+    if (!merged.equals(incarnations)) {
+      incarnations = merged;
+      saveHardState();
+    }
+  }
+
+  void setAwaitsHistory(boolean isAwaiting) {
+    if (awaitsHistory != isAwaiting) {
+      awaitsHistory = isAwaiting;
+      saveHardState();
+    }
   }
 
   void append(long index, Entry entry) {

@@ -43,9 +43,7 @@ final class Roles {
   }
 
   void start() {
-    if (state.recovering) {
-      recovery.startRound();
-    }
+    recovery.start();
     election.start(NodeInfo.NO_NODE);
   }
 
@@ -88,9 +86,7 @@ final class Roles {
     } else if (++unannouncedLeaderTicks >= state.options.retryTicks()) {
       loseLeader();
     }
-    if (state.recovering) {
-      recovery.tick();
-    }
+    recovery.tick();
     return active;
   }
 
@@ -118,6 +114,10 @@ final class Roles {
   void sendSyncedMessage(int nodeId, Message message) {
     if (nodeId != state.selfId) {
       state.send(nodeId, message);
+      if (message instanceof RecoveryResponse) {
+        // The follower has ignored all appends before this answer.
+        onPeerReset(nodeId);
+      }
     } else if (message instanceof VoteResponse ownVote) {
       countVote(nodeId, ownVote);
     }
@@ -204,7 +204,22 @@ final class Roles {
     recovery.restart();
   }
 
+  /** Stops taking part until a recovery, because a later disk of this node has taken part. */
+  void markDataLost() {
+    stepDown();
+    election.stop();
+    follower.forgetMatch();
+    recovery.markDataLost();
+  }
+
   private void onRecoveryResponse(int senderId, RecoveryResponse response) {
+    if (recovery.showsLaterIncarnation(response)) {
+      state.mergeIncarnations(response.incarnations());
+      markDataLost();
+      state.context.onSuperseded();
+      return;
+    }
+    state.mergeIncarnations(response.incarnations());
     if (recovery.showsMissedEpoch(response)) {
       discardLog();
       return;

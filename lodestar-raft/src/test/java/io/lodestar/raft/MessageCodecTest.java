@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -27,9 +28,9 @@ class MessageCodecTest {
           new Message.InstallSnapshot(
               3, new LogStart(2, CONFIGURATION, new Snapshot(301, new byte[] {1, 2}))),
           new Message.VoteRequest(3, true, new TermAndIndex(2, 301)),
-          new Message.VoteResponse(4, 3, false, true, true),
+          new Message.VoteResponse(4, 3, false, true, true, false, true),
           new Message.TimeoutNow(4, Readiness.DEGRADED),
-          new Message.RecoveryRequest(0, -5, true),
+          new Message.RecoveryRequest(0, -5, true, 3),
           new Message.RecoveryResponse(
               4,
               -5,
@@ -38,7 +39,10 @@ class MessageCodecTest {
               Configuration.UNKNOWN,
               CONFIGURATION,
               List.of(8),
-              12));
+              12,
+              new Incarnations(Map.of(1, 2L, 8, 300L)),
+              true,
+              false));
 
   @Test
   void decodesWhatItEncodes() {

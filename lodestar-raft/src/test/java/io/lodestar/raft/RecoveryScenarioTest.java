@@ -359,7 +359,10 @@ class RecoveryScenarioTest extends RaftScenario {
             Configuration.UNKNOWN,
             Configuration.UNKNOWN,
             List.of(first.id, third.id),
-            /* recreatedVersion= */ 0));
+            /* recreatedVersion= */ 0,
+            Incarnations.NONE,
+            /* knowsIncarnations= */ false,
+            /* mayBeBackup= */ false));
     cluster.runTicks(80);
 
     assertThat(cluster.findLeader()).isSameAs(fourth);

@@ -10,11 +10,14 @@ import io.lodestar.launcher.LocalCluster;
 import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.Ports;
+import io.lodestar.server.node.ServerMain;
 import io.lodestar.storage.wal.Witness;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -127,10 +130,9 @@ class ClusterCommandIT {
       assertThat(log).content().doesNotContain("hunter");
     } finally {
       server.destroyForcibly().waitFor();
-      try (Stream<Path> paths = Files.walk(directory, 3)) {
-        for (Path path : paths.toList()) {
-          Witness.deleteDefault(path);
-        }
+      Optional<UUID> clusterId = ServerMain.readClusterId(directory.resolve("data"));
+      if (clusterId.isPresent()) {
+        Witness.deleteDefault(clusterId.get(), 1);
       }
     }
   }

@@ -5,14 +5,16 @@ import io.lodestar.cli.Main;
 import io.lodestar.client.Lodestar;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.Ports;
+import io.lodestar.server.node.ServerMain;
 import io.lodestar.storage.wal.Witness;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,9 +31,10 @@ class ClusterInitIT {
     for (Process seed : seeds) {
       seed.destroyForcibly().waitFor();
     }
-    try (Stream<Path> paths = Files.walk(directory, 3)) {
-      for (Path path : paths.toList()) {
-        Witness.deleteDefault(path);
+    for (int nodeId = 1; nodeId <= seeds.size(); nodeId++) {
+      Optional<UUID> clusterId = ServerMain.readClusterId(directory.resolve("seed-0"));
+      if (clusterId.isPresent()) {
+        Witness.deleteDefault(clusterId.get(), nodeId);
       }
     }
   }

@@ -407,11 +407,6 @@ public final class Bucket implements StateMachine {
   }
 
   @Override
-  public boolean hasClientWrite(byte[] payload) {
-    return payload.length > Entries.HEADER_LENGTH && Entries.getChangeCount(payload) > 0;
-  }
-
-  @Override
   public boolean canApply() {
     return !checkIndexFull() && !diverged;
   }
@@ -568,7 +563,7 @@ public final class Bucket implements StateMachine {
   }
 
   private boolean isServing() {
-    return isLeader() && isReady() && !dropped && !historyGuard.hasConflict();
+    return isLeader() && isReady() && !dropped && !historyGuard.blocksServing();
   }
 
   private void startLeading() {

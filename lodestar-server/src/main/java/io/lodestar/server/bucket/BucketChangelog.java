@@ -54,8 +54,8 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
-  public boolean hasHistoryConflict() {
-    return bucket.getHistoryGuard().hasConflict();
+  public boolean isBlockedByHistory() {
+    return bucket.getHistoryGuard().blocksServing();
   }
 
   @Override

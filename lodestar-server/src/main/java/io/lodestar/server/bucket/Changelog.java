@@ -55,9 +55,10 @@ public interface Changelog {
   }
 
   /**
-   * Returns whether this replica leads with a log that history contradicts. It serves no reader.
+   * Returns whether this replica leads with a log that history contradicts, or has yet to confirm.
+   * It serves no reader.
    */
-  default boolean hasHistoryConflict() {
+  default boolean isBlockedByHistory() {
     return false;
   }
 

@@ -19,7 +19,7 @@ public interface ChangelogListener {
   /** Called after {@link Changelog#isLeader} changed. */
   default void onLeadershipChange(Changelog changelog) {}
 
-  /** Called after each comparison that leaves {@link Changelog#hasHistoryConflict} true. */
+  /** Called after each comparison that leaves {@link Changelog#isBlockedByHistory} true. */
   default void onHistoryConflict(Changelog changelog) {}
 
   /** Called after {@link Changelog#isDropped} became true, possibly before {@link #onOpen}. */

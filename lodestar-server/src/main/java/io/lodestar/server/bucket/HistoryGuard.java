@@ -47,6 +47,9 @@ public final class HistoryGuard {
   private boolean isReading;
   private boolean isConflictLogged;
 
+  /** Whether {@link #history} was reported while the replica {@link Replica#awaitsHistory}. */
+  private boolean hasAwaitedReport;
+
   /** The last entry whose changes an operator has allowed to be discarded, or -1. */
   private long discardableIndex = -1;
 
@@ -64,6 +67,19 @@ public final class HistoryGuard {
         && (comparison == Comparison.DIFFERENT
             || history.offset() > bucket.getEndOffset()
             || history.epoch() > bucket.getEpoch().number());
+  }
+
+  /**
+   * Returns whether this replica leads, and a majority may run on backups. Only history can show
+   * that, so nothing is served until it is read or an operator confirms the disks.
+   */
+  public boolean awaitsComparison() {
+    return replica.awaitsHistory() && bucket.isLeader();
+  }
+
+  /** Returns whether this replica leads, but must not serve. */
+  public boolean blocksServing() {
+    return hasConflict() || awaitsComparison();
   }
 
   /** Lets this replica end a conflict with a new epoch, unless it applies a later write first. */
@@ -91,7 +107,7 @@ public final class HistoryGuard {
   /** Returns whether {@link #reportHistory} is needed even without untiered changes. */
   public boolean needsReport() {
     // A new replica may have copied a log that conflicts with history.
-    return history == null || hasConflict();
+    return history == null || hasConflict() || replica.awaitsHistory();
   }
 
   /** Returns whether the log is known to have the last change of history. */
@@ -118,6 +134,7 @@ public final class HistoryGuard {
     if (history == null || end.offset() >= history.offset()) {
       history = end;
     }
+    hasAwaitedReport = replica.awaitsHistory();
     compareLog();
   }
 
@@ -127,9 +144,10 @@ public final class HistoryGuard {
       return describeConflict();
     }
     boolean isComparing =
-        awaitsFirstRead()
-            ? isWithinReportTimeout()
-            : isInherited() && isReading && comparison == Comparison.UNKNOWN;
+        awaitsComparison()
+            || (awaitsFirstRead()
+                ? isWithinReportTimeout()
+                : isInherited() && isReading && comparison == Comparison.UNKNOWN);
     return isComparing ? "the leader is comparing its log with history" : null;
   }
 
@@ -210,6 +228,10 @@ public final class HistoryGuard {
       tieredOffset = changelog.getEndOffset();
     }
     changelog.advanceTieredOffset(tieredOffset);
+    if (hasAwaitedReport && continuesHistoryInItsEpoch()) {
+      hasAwaitedReport = false;
+      replica.markComparedWithHistory();
+    }
     resolveConflict();
   }
 

@@ -31,11 +31,6 @@ public interface ControllerModule {
    */
   Object applyCommand(byte[] command);
 
-  /** Returns whether each of the module's commands is the effect of a client's request. */
-  default boolean hasOnlyClientCommands() {
-    return false;
-  }
-
   /** Called in log order when nodes, tables or placement changed, but not for a snapshot. */
   default void onMetadataChanged(ClusterMetadata previous, ClusterMetadata current) {}
 

@@ -163,11 +163,6 @@ final class ControllerReplica implements StateMachine {
   }
 
   @Override
-  public boolean hasClientWrite(byte[] payload) {
-    return state.isClientCommand(payload);
-  }
-
-  @Override
   public void installSnapshot(long index, byte[] payload) {
     ClusterMetadata before = state.findMetadata();
     state.installSnapshot(payload);

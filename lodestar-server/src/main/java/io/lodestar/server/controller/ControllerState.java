@@ -117,16 +117,6 @@ final class ControllerState {
     return getModule(owner).applyCommand(command);
   }
 
-  /** Returns whether the command in {@code payload} is the effect of a client's request. */
-  boolean isClientCommand(byte[] payload) {
-    ByteReader input = openReader(payload);
-    String owner = input.readString();
-    return owner.equals(METADATA_OWNER)
-        ? Json.decode(input.readBytes(input.getRemaining()), MetadataCommand.class).request()
-            != null
-        : getModule(owner).hasOnlyClientCommands();
-  }
-
   byte[] createSnapshot() {
     var output = new ByteWriter();
     output.writeByte(FORMAT_VERSION);

@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import com.google.common.collect.Sets;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
@@ -19,6 +20,7 @@ final class RecoveryAdvisor {
   private final Set<Integer> awaitedNodes = new TreeSet<>();
   private final Set<Integer> nodesWithoutSurvivor = new TreeSet<>();
   private final Set<Integer> blockedNodes = new TreeSet<>();
+  private final Set<Integer> supersededNodes = new TreeSet<>();
   private final Set<Integer> blockedSoleHosts = new TreeSet<>();
 
   RecoveryAdvisor(ClusterMetadata metadata, NodeTracker tracker) {
@@ -43,6 +45,7 @@ final class RecoveryAdvisor {
     List<Integer> downIds = new ArrayList<>();
     List<Integer> unprovenIds = new ArrayList<>();
     List<Integer> blockedIds = new ArrayList<>();
+    List<Integer> supersededIds = new ArrayList<>();
     int liveCount = 0;
     int currentCount = 0;
     for (int nodeId : placement.getHosts()) {
@@ -56,6 +59,9 @@ final class RecoveryAdvisor {
       liveCount++;
       if (report.service().recoveryBlocked()) {
         blockedIds.add(nodeId);
+      }
+      if (report.service().conditions().contains(ServiceReport.Condition.DISK_SUPERSEDED)) {
+        supersededIds.add(nodeId);
       }
       if (report.diskUnproven()) {
         unprovenIds.add(nodeId);
@@ -77,6 +83,9 @@ final class RecoveryAdvisor {
     } else if (blockedIds.size() > 1) {
       blockedNodes.addAll(blockedIds);
     }
+    if (downIds.isEmpty()) {
+      supersededIds.stream().filter(blockedIds::contains).forEach(supersededNodes::add);
+    }
   }
 
   /** Returns the steps that lose nothing first. */
@@ -87,12 +96,17 @@ final class RecoveryAdvisor {
           "Node %d cannot prove that its disk is current, as after a reboot. If that disk is the original and no restored copy, run 'lodestar node confirm-disk %d', which loses nothing."
               .formatted(nodeId, nodeId));
     }
+    if (!supersededNodes.isEmpty()) {
+      advice.add(
+          "Nodes %s have run on other disks, or on copies of theirs, since these disks were last used. Start them on those, which loses nothing. If they were only a trial, or were rolled back, run 'lodestar node confirm-disk ID --force' for each node, which discards the writes that only they hold. If they were in use and are permanently lost, stop one of these nodes instead and run 'lodestar node remove ID --lost' for it."
+              .formatted(supersededNodes));
+    }
     if (!nodesWithoutSurvivor.isEmpty()) {
       advice.add(
           "Start nodes %s: some groups have no other replica. If their disks are permanently lost, only the published history can be restored, with 'lodestar table restore --tiered-only'."
               .formatted(nodesWithoutSurvivor));
     }
-    for (int nodeId : blockedSoleHosts) {
+    for (int nodeId : Sets.difference(blockedSoleHosts, supersededNodes)) {
       advice.add(
           "Node %d has lost the only replica of some buckets. Return its original disk, which loses nothing. If that is permanently lost, only the published history remains: run 'lodestar table restore --tiered-only' for each table, and then drop and purge the old one."
               .formatted(nodeId));
@@ -102,7 +116,7 @@ final class RecoveryAdvisor {
           "Start node %d, which loses nothing: groups without a leader wait for it. Only if its disk is permanently lost, run 'lodestar node remove %d --lost'. %s"
               .formatted(nodeId, nodeId, COST_OF_LOST));
     }
-    if (awaitedNodes.isEmpty() && !blockedNodes.isEmpty()) {
+    if (awaitedNodes.isEmpty() && !supersededNodes.containsAll(blockedNodes)) {
       advice.add(
           "Nodes %s are recovering and cannot elect a leader, so a majority of some group has lost its data. Return one of the original disks. Only if they are permanently lost, stop one of these nodes and run 'lodestar node remove ID --lost' for it. %s"
               .formatted(blockedNodes, COST_OF_LOST));

@@ -39,6 +39,10 @@ public record ServiceReport(
     SOLE_REPLICA_LOST,
     /** It leads a bucket whose log is behind history, or differs from it. */
     LOG_CONFLICTS_WITH_HISTORY,
+    /** It leads a bucket whose majority has rebooted, and has yet to compare it with history. */
+    LOG_AWAITS_HISTORY,
+    /** Another disk of the node has run since this one, which still has all of its logs. */
+    DISK_SUPERSEDED,
     /** Its peers find it slow. */
     SLOW
   }

@@ -309,23 +309,26 @@ public final class StatusBuilder {
   }
 
   private String describeConflicts() {
-    List<Integer> nodeIds =
-        metadata.getMembers().stream()
-            .map(member -> tracker.findLiveReport(member.info().id()))
-            .filter(
-                report ->
-                    report != null
-                        && report
-                            .service()
-                            .conditions()
-                            .contains(ServiceReport.Condition.LOG_CONFLICTS_WITH_HISTORY))
-            .map(report -> report.node().id())
-            .toList();
-    return nodeIds.isEmpty()
-        ? ""
-        : " A log conflicts with history on nodes "
-            + nodeIds
-            + ", whose disks are older copies: start them on their newest disks, or run 'lodestar node confirm-disk ID --force' to discard the writes that history lacks.";
+    List<Integer> conflictingIds = listNodesWith(Condition.LOG_CONFLICTS_WITH_HISTORY);
+    List<Integer> waitingIds = listNodesWith(Condition.LOG_AWAITS_HISTORY);
+    return (conflictingIds.isEmpty()
+            ? ""
+            : " A log conflicts with history on nodes "
+                + conflictingIds
+                + ", whose disks are older copies: start them on their newest disks, or run 'lodestar node confirm-disk ID --force' to discard the writes that history lacks.")
+        + (waitingIds.isEmpty()
+            ? ""
+            : " A majority has rebooted, so nodes "
+                + waitingIds
+                + " must first compare their logs with history: restore the blob store and the controller, or, if no disk is a restored copy, run 'lodestar node confirm-disk ID' for every node.");
+  }
+
+  private List<Integer> listNodesWith(Condition condition) {
+    return tracker.listLiveReports().stream()
+        .filter(report -> report.service().conditions().contains(condition))
+        .map(report -> report.node().id())
+        .sorted()
+        .toList();
   }
 
   private BucketHealth assessLedBucket(

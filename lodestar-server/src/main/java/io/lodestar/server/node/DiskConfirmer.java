@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,7 @@ final class DiskConfirmer {
   private final List<Shard> shards;
   private final List<LoopHost> hosts = new ArrayList<>();
   private boolean confirmed;
+  private boolean superseded;
 
   DiskConfirmer(NodeContext node, StorageOpener.ReplicatedLog controllerLog, List<Shard> shards) {
     this.node = node;
@@ -70,6 +72,8 @@ final class DiskConfirmer {
     shards.forEach(
         shard ->
             hosts.add(new LoopHost(shard.getLoop(), shard.getReplicaHost(), shard::confirmDisk)));
+    Runnable listener = () -> node.controlLoop().execute(this::markSuperseded);
+    hosts.forEach(host -> host.loop().execute(() -> host.host().setSupersessionListener(listener)));
   }
 
   void registerRpcs() {
@@ -87,7 +91,24 @@ final class DiskConfirmer {
 
   /** Gives the worst state among the node's replicas, since they share one disk. */
   CompletableFuture<DiskState> fetchDiskState() {
-    return fetchDiskState(/* isForced= */ false);
+    return fetchDiskState(/* isForced= */ false)
+        .thenCompose(
+            state ->
+                state != DiskState.DATA_LOST
+                    ? completedFuture(state)
+                    : fetchDiskState(/* isForced= */ true)
+                        .thenApply(
+                            forced -> forced == DiskState.UNPROVEN ? DiskState.SUPERSEDED : state));
+  }
+
+  /** One exposed replica shows that a later disk has run, which may have served any group. */
+  private void markSuperseded() {
+    if (!superseded && !confirmed) {
+      superseded = true;
+      LOG.warn(
+          "Peers know a later disk of node {}, so its replicas recover from them", start.nodeId());
+      hosts.forEach(host -> host.loop().execute(host.host()::markSuperseded));
+    }
   }
 
   private CompletableFuture<DiskState> fetchDiskState(boolean isForced) {
@@ -114,44 +135,59 @@ final class DiskConfirmer {
 
   /** Lets the buckets whose logs conflict with history continue from its end. */
   private CompletableFuture<Confirmation> acceptHistoryLoss(Confirmation confirmation) {
+    return updateBuckets(
+            bucket -> {
+              boolean hadConflict = bucket.getHistoryGuard().hasConflict();
+              bucket.getHistoryGuard().acceptLoss();
+              return hadConflict;
+            })
+        .thenApply(hadConflict -> hadConflict ? new Confirmation(true) : confirmation);
+  }
+
+  /** Runs {@code update} for each bucket on its loop, and gives whether any returned true. */
+  private CompletableFuture<Boolean> updateBuckets(Predicate<Bucket> update) {
     return Futures.collectAll(
             shards.stream()
                 .map(
                     shard ->
-                        CompletableFuture.supplyAsync(() -> acceptLoss(shard), shard.getLoop()))
+                        CompletableFuture.supplyAsync(
+                            () -> shard.getBuckets().stream().filter(update).toList(),
+                            shard.getLoop()))
                 .toList())
-        .thenApplyAsync(
-            conflicts -> conflicts.contains(true) ? new Confirmation(true) : confirmation,
-            node.controlLoop());
-  }
-
-  /** Returns whether a bucket of {@code shard} had a conflict. Runs on the shard's loop. */
-  private static boolean acceptLoss(Shard shard) {
-    boolean hadConflict = false;
-    for (Bucket bucket : shard.getBuckets()) {
-      hadConflict |= bucket.getHistoryGuard().hasConflict();
-      bucket.getHistoryGuard().acceptLoss();
-    }
-    return hadConflict;
+        .thenApplyAsync(changed -> !changed.stream().allMatch(List::isEmpty), node.controlLoop());
   }
 
   private CompletableFuture<Confirmation> confirmUnprovenDisk(boolean isForced) {
     if (confirmed) {
-      return completedFuture(new Confirmation(false));
+      return endWaitsForHistory();
     }
-    return fetchDiskState(isForced)
+    return (isForced ? fetchDiskState(/* isForced= */ true) : fetchDiskState())
         .thenCompose(
             state ->
                 switch (state) {
-                  case CURRENT -> completedFuture(new Confirmation(false));
+                  case CURRENT -> endWaitsForHistory();
                   case UNPROVEN -> confirmReplicas(isForced);
                   case NEW ->
                       throw createRefusal(
                           "its recovering replicas started empty, and must hear from all of their members");
+                  case SUPERSEDED ->
+                      throw createRefusal(
+                          "it is known to be old, empty or damaged: the node has since run on another disk, or on a copy of this one. Start it on that, or add --force to discard the writes that only that disk holds");
                   case DATA_LOST ->
                       throw createRefusal(
                           "it is known to be old, empty or damaged. Return the original disk, start the nodes that are down or, if one of them is gone permanently, run 'lodestar node remove ID --lost' for it");
                 });
+  }
+
+  /** Serves a node whose replicas have recovered together with other rebooted ones. */
+  private CompletableFuture<Confirmation> endWaitsForHistory() {
+    return updateBuckets(
+            bucket -> {
+              boolean wasWaiting = bucket.getReplica().awaitsHistory();
+              bucket.getReplica().markComparedWithHistory();
+              return wasWaiting;
+            })
+        .thenApply(Confirmation::new);
   }
 
   private CompletableFuture<Confirmation> confirmReplicas(boolean isForced) {

@@ -97,13 +97,16 @@ final class NodeReporter {
             reports.stream().flatMap(report -> report.spareIndexGroupIds().stream()).toList(),
             reports.stream()
                 .map(ShardAgent.Report::service)
-                .reduce(checkNodeServices(), ServiceReport::mergeWith)),
+                .reduce(checkNodeServices(diskState), ServiceReport::mergeWith)),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
 
   /** Checks the blob store and this node's replica of the controller. */
-  private ServiceReport checkNodeServices() {
+  private ServiceReport checkNodeServices(DiskState diskState) {
     List<Condition> conditions = new ArrayList<>();
+    if (diskState == DiskState.SUPERSEDED) {
+      conditions.add(Condition.DISK_SUPERSEDED);
+    }
     if (controllerLog.host().isSlow()) {
       conditions.add(Condition.SLOW);
     }

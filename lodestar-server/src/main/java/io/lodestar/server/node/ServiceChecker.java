@@ -65,13 +65,16 @@ final class ServiceChecker {
       if (hasConflict) {
         conditions.add(ServiceReport.Condition.LOG_CONFLICTS_WITH_HISTORY);
       }
+      if (!hasConflict && bucket.getHistoryGuard().awaitsComparison()) {
+        conditions.add(ServiceReport.Condition.LOG_AWAITS_HISTORY);
+      }
       long lagMillis = replica.isLeader() || isLeaderless ? pollLagMillis(bucket.getLagMeter()) : 0;
       if (lagMillis > maxLagMillis) {
         lags.merge(bucket.getTable().id(), lagMillis, Math::max);
       }
       if (replica.isLeader() && !bucket.isDropped()) {
         long groupId = replica.getGroupId();
-        if (!bucket.isLeader() || !bucket.isReady() || hasConflict) {
+        if (!bucket.isLeader() || !bucket.isReady() || bucket.getHistoryGuard().blocksServing()) {
           unready.put(groupId, unreadySinceNanos.getOrDefault(groupId, nowNanos));
         } else if (refusesWrites || bucket.isOutOfSpace()) {
           readOnlyIds.add(groupId);

@@ -6,13 +6,14 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.HardState;
+import io.lodestar.raft.Incarnations;
 import io.lodestar.raft.LogStart;
 import io.lodestar.raft.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** The encodings of the two opaque values that the WAL keeps for a group. */
 final class GroupStateCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int REPLICA = 0;
   private static final int TOMBSTONE = 1;
 
@@ -30,6 +31,8 @@ final class GroupStateCodec {
     out.writeBoolean(state.dataLost());
     out.writeVarLong(state.commitIndex());
     out.writeBoolean(state.unproven());
+    state.incarnations().writeTo(out);
+    out.writeBoolean(state.awaitsHistory());
     return out.toByteArray();
   }
 
@@ -48,7 +51,10 @@ final class GroupStateCodec {
     // Version 1 lacks the flag. A stored commit index tells a rebooted replica from a new one.
     boolean unproven =
         value[0] == 1 ? recovering && !dataLost && commitIndex > 0 : in.readBoolean();
-    return new HardState(term, votedFor, recovering, dataLost, unproven, commitIndex);
+    Incarnations incarnations = value[0] < 3 ? Incarnations.NONE : Incarnations.readFrom(in);
+    boolean awaitsHistory = value[0] >= 3 && in.readBoolean();
+    return new HardState(
+        term, votedFor, recovering, dataLost, unproven, commitIndex, incarnations, awaitsHistory);
   }
 
   static byte[] encodeTombstone(Tombstone tombstone) {

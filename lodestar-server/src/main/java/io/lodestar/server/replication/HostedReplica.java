@@ -83,8 +83,7 @@ final class HostedReplica implements Replica {
             log,
             host.getMemory().sendReads(),
             new GroupBacklog(host, log.getGroupId()),
-            this::wake,
-            payload -> getStateMachine().hasClientWrite(payload));
+            this::wake);
     context = new ReplicaContext(host, this, log.getGroupId());
     raft =
         new RaftReplica(
@@ -473,6 +472,17 @@ final class HostedReplica implements Replica {
         && !raft.isLeader()
         && raft.getLeaderId() != NodeInfo.NO_NODE
         && !raft.isCatchingUp();
+  }
+
+  @Override
+  public boolean awaitsHistory() {
+    return raft.awaitsHistory();
+  }
+
+  @Override
+  public void markComparedWithHistory() {
+    raft.markComparedWithHistory();
+    wake();
   }
 
   @Override

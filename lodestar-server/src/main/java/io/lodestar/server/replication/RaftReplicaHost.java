@@ -78,6 +78,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
   private @Nullable ShardIndex index;
+  private Runnable supersessionListener = () -> {};
   private long backlogBytes;
 
   private long electionCount;
@@ -259,6 +260,25 @@ public final class RaftReplicaHost implements ReplicaHost {
                     ? DiskState.UNPROVEN
                     : replica.getRaft().getDiskState(isGroupMoving.test(replica.getGroupId())))
         .reduce(DiskState.CURRENT, DiskState::getWorse);
+  }
+
+  @Override
+  public void setSupersessionListener(Runnable listener) {
+    supersessionListener = listener;
+  }
+
+  void reportSupersession() {
+    loop.execute(supersessionListener);
+  }
+
+  @Override
+  public void markSuperseded() {
+    if (!closed) {
+      if (!placementsCurrent) {
+        storedGroups.markWatermarkLost();
+      }
+      notifyReplicas(RaftReplica::markSuperseded);
+    }
   }
 
   @Override

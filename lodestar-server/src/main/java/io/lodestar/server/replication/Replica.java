@@ -187,6 +187,12 @@ public interface Replica {
    */
   boolean isCurrentFollower();
 
+  /** See {@link RaftReplica#awaitsHistory}. */
+  boolean awaitsHistory();
+
+  /** See {@link RaftReplica#markComparedWithHistory}. */
+  void markComparedWithHistory();
+
   /** Returns true if this is the group's only replica, and it is known to have lost data. */
   boolean hasLostOnlyCopy();
 

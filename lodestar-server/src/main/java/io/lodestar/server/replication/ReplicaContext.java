@@ -196,4 +196,9 @@ final class ReplicaContext implements RaftContext {
   public RandomGenerator getRandom() {
     return host.getLoop().getRandom();
   }
+
+  @Override
+  public void onSuperseded() {
+    host.reportSupersession();
+  }
 }

@@ -80,6 +80,12 @@ public interface ReplicaHost {
   /** Returns the worst state that the open replicas would have after {@link #overrideDataLoss}. */
   DiskState getOverriddenDiskState(LongPredicate isGroupMoving);
 
+  /** Runs {@code listener} in its own task whenever peers show that a later disk has run. */
+  void setSupersessionListener(Runnable listener);
+
+  /** Calls {@link RaftReplica#markSuperseded} on each replica. */
+  void markSuperseded();
+
   /** Calls {@link RaftReplica#overrideDataLoss} on each replica. */
   void overrideDataLoss();
 

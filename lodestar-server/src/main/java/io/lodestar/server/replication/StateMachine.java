@@ -128,11 +128,6 @@ public interface StateMachine {
     return false;
   }
 
-  /** Returns whether {@code payload} has a client's write, unlike an entry of an idle cluster. */
-  default boolean hasClientWrite(byte[] payload) {
-    return false;
-  }
-
   /** Reports that another replica {@link #isDropped}. */
   default void markDropped() {}
 }

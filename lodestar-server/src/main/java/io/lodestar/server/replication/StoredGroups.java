@@ -3,6 +3,7 @@ package io.lodestar.server.replication;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.HardState;
+import io.lodestar.raft.Incarnations;
 import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.TermAndIndex;
 import io.lodestar.server.replication.GroupStateCodec.Tombstone;
@@ -36,6 +37,15 @@ final class StoredGroups {
     }
     wal.markCurrent();
     wal.sync(() -> {});
+  }
+
+  /** Records that a later disk of this node may have opened tables that this WAL never had. */
+  void markWatermarkLost() {
+    GroupLog log = wal.getGroup(TableWatermark.GROUP_ID);
+    if (log != null) {
+      HardState state = GroupStateCodec.decodeHardState(log.getHardState());
+      log.setHardState(GroupStateCodec.encodeHardState(state.markRecovering(true)));
+    }
   }
 
   private boolean hasLostData(long groupId) {
@@ -124,6 +134,9 @@ final class StoredGroups {
             tombstone.committed(),
             tombstone.latest(),
             List.copyOf(lostNodes),
-            /* recreatedVersion= */ 0);
+            /* recreatedVersion= */ 0,
+            Incarnations.NONE,
+            /* knowsIncarnations= */ false,
+            /* mayBeBackup= */ false);
   }
 }

@@ -11,7 +11,6 @@ import io.lodestar.storage.wal.WalEntry;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RaftLog} in a group's part of the shared WAL. */
@@ -20,15 +19,8 @@ final class WalRaftLog implements RaftLog {
   private final MemoryGate reads;
   private final GroupBacklog backlog;
   private final Runnable onEntriesLoaded;
-  private final Predicate<byte[]> hasClientWrite;
 
-  WalRaftLog(
-      GroupLog log,
-      MemoryGate reads,
-      GroupBacklog backlog,
-      Runnable onEntriesLoaded,
-      Predicate<byte[]> hasClientWrite) {
-    this.hasClientWrite = hasClientWrite;
+  WalRaftLog(GroupLog log, MemoryGate reads, GroupBacklog backlog, Runnable onEntriesLoaded) {
     this.reads = reads;
     this.log = log;
     this.backlog = backlog;
@@ -141,9 +133,6 @@ final class WalRaftLog implements RaftLog {
     log.recordParticipation();
     log.append(index, entry.term(), entry.type(), entry.payload());
     backlog.recordAppend(entry.payload().length);
-    if (entry.type() == Entry.COMMAND && hasClientWrite.test(entry.payload())) {
-      log.recordClientWrite();
-    }
   }
 
   @Override

@@ -81,7 +81,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                 termOffset != null && offset >= 0
                     ? describe(changelog, Outcome.FOUND, offset, termOffset)
                     : describeOffset(changelog, offset));
-    if (changelog.hasHistoryConflict()) {
+    if (changelog.isBlockedByHistory()) {
       reply.accept(Changelog.NOT_LEADER);
       return;
     }

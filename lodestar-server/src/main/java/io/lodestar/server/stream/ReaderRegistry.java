@@ -33,11 +33,6 @@ public final class ReaderRegistry implements ControllerModule {
   }
 
   @Override
-  public boolean hasOnlyClientCommands() {
-    return true;
-  }
-
-  @Override
   public void start(ControllerContext newContext) {
     context = newContext;
     newContext.registerLeaderRpc(ReaderRpcs.COMMIT, this::commitOffsets);

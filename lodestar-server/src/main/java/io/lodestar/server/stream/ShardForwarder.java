@@ -118,7 +118,7 @@ final class ShardForwarder implements ChangelogListener {
     } else if (changelog.deferDuringElection(() -> retryWatch(feed, acceptsFollower))) {
       feedsAwaitingElection.add(feed);
     } else if (changelog.isLeader()
-        ? changelog.hasHistoryConflict()
+        ? changelog.isBlockedByHistory()
         : !(acceptsFollower && changelog.canStreamAsFollower())) {
       closeFeed(feed, EventType.NOT_LEADER, changelog.getLeaderId());
     } else {

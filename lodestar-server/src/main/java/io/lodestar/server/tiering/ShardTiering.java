@@ -116,7 +116,8 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
     buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
     inheritedEndOffsets.put(changelog.getGroupId(), changelog.getEndOffset());
-    if (changelog.isLeader() && changelog.getHistoryGuard().awaitsFirstReadForCopiedLog()) {
+    HistoryGuard guard = changelog.getHistoryGuard();
+    if (guard.awaitsComparison() || (changelog.isLeader() && guard.awaitsFirstReadForCopiedLog())) {
       requestTieredEnd(changelog);
     }
   }

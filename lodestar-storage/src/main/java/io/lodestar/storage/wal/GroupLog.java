@@ -82,12 +82,6 @@ public interface GroupLog {
    */
   void recordParticipation();
 
-  /**
-   * Records, with its sync, that the last appended entry has a client's write. A copy of the WAL
-   * that lacks it then {@linkplain Wal#hasLostData has lost data}, whatever its path is.
-   */
-  void recordClientWrite();
-
   /** Returns the bytes that the entries occupy in the WAL. */
   long getSizeBytes();
 

@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /**
  * For each group, the {@link WalId} with which a node last voted or acknowledged, in a file beside
  * its {@link Witness}. A disk that returns after its replacement is outdated only for those groups.
- * The file exists once a WAL of the node has begun empty or lost data since the machine's boot.
  */
 final class ParticipationList {
   private static final Logger LOG = LoggerFactory.getLogger(ParticipationList.class);
@@ -37,16 +36,6 @@ final class ParticipationList {
     var input = new ByteReader(content);
     for (; fileLength + ENTRY_SIZE <= content.length; fileLength += ENTRY_SIZE) {
       walIdsByGroup.put(input.readLong(), input.readLong());
-    }
-  }
-
-  void createFile() {
-    try {
-      if (!disk.exists(file)) {
-        disk.createFile(file).close();
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot create {}", file, e);
     }
   }
 

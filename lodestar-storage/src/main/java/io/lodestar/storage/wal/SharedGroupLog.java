@@ -69,11 +69,6 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
-  public void recordClientWrite() {
-    witness.recordClientWrite(log.getEndPosition());
-  }
-
-  @Override
   public long getStartIndex() {
     return state.startIndex;
   }

@@ -13,27 +13,19 @@ import org.slf4j.LoggerFactory;
  * that has lost data gets a new one. It is the name of an empty file, which needs no disk block.
  */
 record WalId(Disk disk, Path directory) {
-  /** {@code pathHash} identifies the path of the WAL's last start, or is 0 if that is unknown. */
-  record Value(long id, int pathHash) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(WalId.class);
   private static final String SUFFIX = ".id";
 
-  /** Returns null for a new WAL, or one of an earlier release. */
-  @Nullable Value readId() throws IOException {
+  /** Returns null for a new WAL, or one of a release before 0.3.0. */
+  @Nullable Long readId() throws IOException {
     String name = findFileName();
-    if (name == null) {
-      return null;
-    }
-    return new Value(
-        HexFormat.fromHexDigitsToLong(name, 0, 16),
-        HexFormat.fromHexDigits(name, 16, name.length() - SUFFIX.length()));
+    return name == null ? null : HexFormat.fromHexDigitsToLong(name, 0, 16);
   }
 
-  /** Returns {@code value}, or null if a full disk has no room for the first file. */
-  @Nullable Value replaceId(Value value) throws IOException {
+  /** A WAL whose full disk has no room for the first file stays without an id, and unproven. */
+  void replaceId(long id) throws IOException {
     String oldName = findFileName();
-    Path file = directory.resolve("%016x%08x%s".formatted(value.id(), value.pathHash(), SUFFIX));
+    Path file = directory.resolve("%016x%s".formatted(id, SUFFIX));
     if (oldName != null) {
       disk.renameFile(directory.resolve(oldName), file);
     } else {
@@ -41,13 +33,12 @@ record WalId(Disk disk, Path directory) {
         disk.createFile(file).close();
       } catch (IOException e) {
         LOG.warn("Cannot create {}", file, e);
-        return null;
       }
     }
     disk.syncDirectory(directory);
-    return value;
   }
 
+  /** Release 0.3.0 appended a hash of the path. */
   private @Nullable String findFileName() throws IOException {
     return disk.listDirectory(directory).stream()
         .filter(name -> name.matches("[0-9a-f]{16}([0-9a-f]{8})?\\" + SUFFIX))

@@ -1,5 +1,7 @@
 package io.lodestar.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -71,57 +73,30 @@ final class WalRecovery {
           damages.size(),
           damagedGroupIds);
     }
-    witness.migrateLegacyFile(this::hasStartId);
-    WalId.Value walId = segments.isEmpty() ? null : files.getWalId().readId();
-    boolean isUpgrade = walId == null && !segments.isEmpty();
-    Witness.State stateAtPath = witness.read();
-    Witness.State ownState =
-        stateAtPath != null && isConfirmedBy(stateAtPath)
-            ? stateAtPath
-            : witness.readStateById(isUpgrade ? witness.readUpgradedId() : walId);
-    Witness.State end =
-        segments.isEmpty()
-            ? null
-            : new Witness.State(
-                segments.getLast().header.startId(), segments.getLast().getEndPosition());
-    witness.claimOwner();
-    witness.recordStart(end, startId);
-    Witness.State state = witness.read();
-    // A WAL that is ahead of the witness has run without it, as on another machine.
-    Witness.State required = ownState != null ? ownState : state;
-    boolean isBehind =
-        required != null
-            && (segments.isEmpty() || segments.getLast().getEndPosition() < required.position());
-    boolean isConfirmed = state != null && isConfirmedBy(state);
+    Long storedId = files.getWalId().readId();
+    List<Witness.State> states =
+        storedId == null
+            ? witness.readLegacyStates(this::hasStartId)
+            : witness.readStates(storedId);
     boolean hasLostData =
         !isIntact
-            || isBehind
-            // A confirmed WAL without an id is the result of a rollback.
-            || (isUpgrade && !isConfirmed && witness.hasClientWriteSinceUpgrade())
-            || (walId != null && end != null && witness.lacksClientWrite(walId, end));
-    long provenStartId = !hasLostData && state != null && isConfirmed ? state.startId() : 0;
+            || (segments.isEmpty() && witness.hasOwnerRun())
+            || states.stream().anyMatch(this::isContradictedBy);
+    long provenStartId =
+        hasLostData || storedId == null || !witness.isLastWal(storedId)
+            ? 0
+            : states.stream()
+                .filter(this::isConfirmedBy)
+                .mapToLong(Witness.State::startId)
+                .findFirst()
+                .orElse(0);
     if (hasLostData) {
-      witness.recordDataLoss();
-    } else if (provenStartId == 0) {
-      witness.delete();
+      witness.recordDataLoss(startId);
     }
-
-    boolean isReplacement = hasLostData || segments.isEmpty();
-    var newId =
-        new WalId.Value(
-            isReplacement || walId == null ? startId : walId.id(), witness.getPathHash());
-    if (isUpgrade && !hasLostData) {
-      witness.markUpgraded(newId);
-    }
-    if (!newId.equals(walId)) {
-      walId = files.getWalId().replaceId(newId);
-    }
-    if (isUpgrade && provenStartId != 0) {
-      witness.recordUpgrade(newId);
-    }
-    Set<Long> outdatedGroupIds = witness.adoptWalId(walId, isReplacement);
-    if (walId != null) {
-      witness.recordKnownClientWrite(walId, startId);
+    boolean keepsId = storedId != null && !hasLostData && !segments.isEmpty();
+    Set<Long> outdatedGroupIds = witness.adoptWalId(keepsId ? requireNonNull(storedId) : startId);
+    if (!keepsId) {
+      files.getWalId().replaceId(startId);
     }
 
     var log = new SegmentLog(config.segmentSize(), addActiveSegment(startId, provenStartId));
@@ -140,6 +115,17 @@ final class WalRecovery {
     return segments.stream()
         .map(segment -> segment.header)
         .anyMatch(header -> header.startId() == startId || header.provenStartId() == startId);
+  }
+
+  /** A WAL that has continued from {@code state} has run without it, as on another machine. */
+  private boolean isContradictedBy(Witness.State state) {
+    return segments.isEmpty()
+        || segments.getLast().getEndPosition() < state.position()
+        || segments.stream()
+            .anyMatch(
+                segment ->
+                    segment.header.sequence() == WalSegment.getSequence(state.position())
+                        && segment.header.startId() != state.startId());
   }
 
   /** The second case is a start that was proven, but crashed before it replaced the witness. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +70,9 @@ class SharedWalTest {
         .rootCause()
         .hasMessageContaining("entry 2 of group 1 is damaged")
         .hasMessageEndingWith(fixture.listSegments().getFirst().toString());
-    assertThat(fixture.witnessDisk.listAllFiles()).isEmpty();
+    fixture.disk.flipBit(fixture.listSegments().getFirst(), 8 * 1500);
+    fixture.open();
+    assertThat(fixture.wal.isCurrent()).as("the proof once the damage is gone").isFalse();
   }
 
   @Test
@@ -266,11 +269,12 @@ class SharedWalTest {
     var config = new WalConfig(directory.resolve("wal"), 1 << 20, 1 << 30, 0);
     SteppedEnvironment environment = fixture.environment;
     var disk = new LocalDisk();
+    UUID clusterId = UUID.randomUUID();
     fixture.wal =
         SharedWal.open(
             config,
             new DiskScheduler(environment, disk),
-            Witness.openDefault(config.directory()),
+            Witness.openDefault(config.directory()).withOwner(clusterId, 1, 0),
             environment,
             environment,
             1);
@@ -282,7 +286,7 @@ class SharedWalTest {
     fixture.wal.close(() -> {});
     environment.runUntilIdle();
 
-    Witness witness = Witness.openDefault(config.directory());
+    Witness witness = Witness.openDefault(config.directory()).withOwner(clusterId, 1, 0);
     fixture.wal =
         SharedWal.open(
             config, new DiskScheduler(environment, disk), witness, environment, environment, 2);
@@ -290,7 +294,7 @@ class SharedWalTest {
     assertThat(fixture.readGroups()).isEqualTo(expected);
     fixture.wal.close(() -> {});
     environment.runUntilIdle();
-    witness.delete();
+    Witness.deleteDefault(clusterId, 1);
   }
 
   private void failOperation(Operation failedOperation) {

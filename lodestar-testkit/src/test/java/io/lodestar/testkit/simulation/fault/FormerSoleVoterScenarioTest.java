@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -133,17 +132,18 @@ class FormerSoleVoterScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "rebooted-sole-replica-waits", symptom = "the rebooted bucket's leader")
-  void onlyNodeServesAfterRebootDuringBlobOutage() {
+  void onlyNodeServesAfterRebootDuringBlobOutageOnceItsDiskIsConfirmed() {
     workload.writeToEveryBucket();
     first.cutPower(/* keepsWitness= */ false);
     cluster.getBlobs().setFaultInjector((_, _) -> true);
     first.start();
     simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(cluster.findLeader(workload.getGroupId(0)))
-        .as("the rebooted bucket's leader")
-        .isPresent();
+    assertThat(cluster.findLeader(workload.getGroupId(0))).isEmpty();
+    workload.await(
+        "the disk is confirmed",
+        workload.getAdminClient().getAdmin().confirmDiskAsync(first.getId()));
+    workload.writeToEveryBucket();
   }
 
   @Test

@@ -56,6 +56,9 @@ class FullDiskScenarioTest {
         leaveFreeBytes(node, 0);
         node.start();
       }
+      if (losesPower) {
+        scenario.confirmRebootedDisks();
+      }
       assertThat(scenario.readStock(scenario.client)).isEqualTo(300);
     }
     scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);

@@ -11,11 +11,8 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.AdminRpcs;
-import io.lodestar.core.admin.DiskRpcs;
-import io.lodestar.core.admin.DiskRpcs.NodeReference;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
@@ -72,6 +69,7 @@ class LogBehindHistoryScenarioTest {
     long historyEndOffset = history.getOffset(0);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.confirmRebootedDisks();
     TablePosition diverged = writeDivergedChanges(scenario, writeCount);
 
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
@@ -104,21 +102,49 @@ class LogBehindHistoryScenarioTest {
     assertThat(listReplicas(scenario)).allMatch(bucket -> bucket.getEpoch().number() == 0);
   }
 
-  @Test
-  @ExpectedFailure(
-      bug = "restored-disks-lose-writes",
-      symptom = "the offset of the write.*to be greater than or equal to")
-  void writeDuringBlobOutageTakesNoTieredOffset() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupsServeNothingDuringBlobOutage(boolean restartsAgain) {
     Scenario scenario = createScenario(3);
     long historyEndOffset = tierWritesAndRestoreDisks(scenario).getOffset(0);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    if (restartsAgain) {
+      scenario.awaitLeader();
+      scenario.runMillis(1000);
+      scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+      scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    }
 
-    WriteRecord write = scenario.await(addClient(scenario).write(Scenario.addStock(1)));
+    CompletableFuture<WriteRecord> write = addClient(scenario).write(Scenario.addStock(1));
+    var lookup = addClient(scenario).lookup(Scenario.KEY);
+    scenario.runMillis(20_000);
 
-    assertThat(write.offset())
-        .as("the offset of the write")
-        .isGreaterThanOrEqualTo(historyEndOffset);
+    assertThat(write).as("the write").isNotDone();
+    assertThat(lookup).as("the lookup").isNotDone();
+    scenario.waitForStatusText("A majority has rebooted");
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.waitForStatusText(WARNING);
+    acceptLoss(scenario);
+    assertThat(scenario.await(write).offset()).isGreaterThanOrEqualTo(historyEndOffset);
+  }
+
+  @Test
+  void rebootedOriginalsServeOnceHistoryIsReadable() {
+    Scenario scenario = createScenario(3);
+    scenario.measureWrite();
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.cluster.getNodes().forEach(node -> node.cutPower(/* keepsWitness= */ false));
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.waitForStatusText("A majority has rebooted");
+
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+
+    assertThat(scenario.readStock(scenario.client)).isEqualTo(1);
+    scenario.runMillis(5000);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.awaitLeader().kill();
+    assertThat(scenario.measureWrite()).as("a later failover").isLessThan(Duration.ofSeconds(2));
   }
 
   @Test
@@ -455,6 +481,7 @@ class LogBehindHistoryScenarioTest {
     TablePosition history = tierWritesAndRestoreDisks(scenario);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.confirmRebootedDisks();
     TablePosition diverged = writeDivergedChanges(scenario, 1);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.waitForStatusText(WARNING);
@@ -605,12 +632,7 @@ class LogBehindHistoryScenarioTest {
   }
 
   private static void acceptLoss(Scenario scenario) {
-    for (SimulatedNode node : scenario.cluster.getNodes()) {
-      var context = getContext(scenario.workload.getAdminClient());
-      var start =
-          scenario.await(context.call(DiskRpcs.GET_NODE_START, new NodeReference(node.getId())));
-      scenario.await(context.call(DiskRpcs.FORCE_CONFIRM_DISK, start));
-    }
+    scenario.cluster.getNodes().forEach(scenario::forceConfirmDisk);
   }
 
   private static void assertContinuesFromHistory(Scenario scenario, long historyEndOffset) {

@@ -32,29 +32,26 @@ class LostMajorityScenarioTest {
     scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
   }
 
+  /** Without the later start, these disks are exactly those of a power loss before the write. */
   @Test
-  @ExpectedFailure(bug = "restored-disks-lose-writes", symptom = LOST_WRITE)
-  void rebootedMajorityWithRestoredDisksServesNoStaleRow() {
-    writeOnMajorityAndRestoreItsDisks();
+  void backupsFromBeforeAnUnprovenStartServeNoStaleRow() {
+    List<MemoryDisk> backups = majority.stream().map(node -> node.getDisk().copy()).toList();
+    for (SimulatedNode node : majority) {
+      node.cutPower(/* keepsWitness= */ false);
+      node.start();
+      scenario.runMillis(5000);
+    }
+    survivor.kill();
+    scenario.measureWrite();
+    for (SimulatedNode node : majority) {
+      node.cutPower(/* keepsWitness= */ false);
+      node.replaceDisk(backups.get(majority.indexOf(node)));
+    }
 
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
 
-    assertLookupIsCurrentOrRefused();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "restored-disks-lose-writes", symptom = LOST_WRITE)
-  void confirmedOlderDiskServesNoStaleRow() {
-    writeOnMajorityAndRestoreItsDisks();
-    SimulatedNode restored = majority.getFirst();
-    restored.start();
-    survivor.start();
-    scenario.runMillis(4000);
-
-    scenario.await(
-        scenario.workload.getAdminClient().getAdmin().confirmDiskAsync(restored.getId()));
-
-    assertLookupIsCurrentOrRefused();
+    scenario.waitForStatusText("have run on other disks");
+    assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
   }
 
   @Test
@@ -94,16 +91,6 @@ class LostMajorityScenarioTest {
     assertThat(scenario.await(scenario.client.getTable().writeAsync(increment, key)))
         .as("the repetition's result")
         .isEqualTo(acknowledged);
-  }
-
-  private void writeOnMajorityAndRestoreItsDisks() {
-    survivor.kill();
-    List<MemoryDisk> backups = majority.stream().map(node -> node.getDisk().copy()).toList();
-    scenario.measureWrite();
-    for (SimulatedNode node : majority) {
-      node.cutPower(/* keepsWitness= */ false);
-      node.replaceDisk(backups.get(majority.indexOf(node)));
-    }
   }
 
   private void loseMajority() {

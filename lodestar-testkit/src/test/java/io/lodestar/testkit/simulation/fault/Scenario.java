@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
@@ -131,6 +132,21 @@ final class Scenario {
   void declareLost(SimulatedNode node) {
     var request = new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true);
     await(getContext(workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
+  }
+
+  /** States that no disk is a restored copy, once the status asks for that. */
+  void confirmRebootedDisks() {
+    waitForStatusText("A majority has rebooted");
+    for (SimulatedNode node : cluster.getNodes()) {
+      await(workload.getAdminClient().getAdmin().confirmDiskAsync(node.getId()));
+    }
+  }
+
+  void forceConfirmDisk(SimulatedNode node) {
+    var context = getContext(workload.getAdminClient());
+    var start =
+        await(context.call(DiskRpcs.GET_NODE_START, new DiskRpcs.NodeReference(node.getId())));
+    await(context.call(DiskRpcs.FORCE_CONFIRM_DISK, start));
   }
 
   ClusterStatus fetchStatus() {

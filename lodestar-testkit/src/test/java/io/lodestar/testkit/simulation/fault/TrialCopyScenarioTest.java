@@ -9,7 +9,6 @@ import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.RpcMethod;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
@@ -92,21 +91,20 @@ class TrialCopyScenarioTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "third"})
-  void originalServesAfterTrialWithoutWritesAtAnotherPath(String finalMountPoint) {
+  void originalServesAfterTrialAtAnotherPathOnceItIsChosen(String finalMountPoint) {
     MemoryDisk original = runTrial("trial");
     simulation.runFor(Duration.ofMinutes(15));
 
     node.setMountPoint(finalMountPoint);
     startNode(original);
+    assertRefused(DiskRpcs.CONFIRM_DISK);
+    callConfirmation(DiskRpcs.FORCE_CONFIRM_DISK);
 
     workload.verify();
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "read-only-trial-marks-originals-as-lost",
-      symptom = "the bucket's leader on the originals.*to contain a value")
-  void originalsServeAfterCopiedFollowersCatchUp() {
+  void originalsServeAfterTrialOnceTheAdviceIsFollowed() {
     var replicated = new SimulatedCluster(new Simulation(1), 3, Map.of());
     var scenario = new Scenario(replicated, Workload.createOnHealthyCluster(replicated, 1, 3));
     scenario.stopLoad();
@@ -129,11 +127,64 @@ class TrialCopyScenarioTest {
       member.setMountPoint("");
     }
     nodes.forEach(SimulatedNode::start);
-    scenario.runMillis(30_000);
+    scenario.waitForStatusText("If they were only a trial");
 
-    assertThat(replicated.findLeader(scenario.groupId))
-        .as("the bucket's leader on the originals")
-        .isPresent();
+    for (SimulatedNode member : nodes) {
+      scenario.forceConfirmDisk(member);
+    }
+
+    scenario.verify();
+  }
+
+  /** The original's machine has not rebooted, so its witness still proves the disk. */
+  @Test
+  void originalOnFormerMachineElectsNoPeerThatMissedWrites() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    SimulatedNode current = scenario.awaitLeader();
+    SimulatedNode moved = scenario.listFollowers().getFirst();
+    SimulatedNode behind = scenario.listFollowers().getLast();
+    SimulatedNode formerMachine = new SimulatedCluster(new Simulation(2), 1, Map.of()).getNode(1);
+    formerMachine.shareWitnessDisk(moved);
+    moved.kill();
+    MemoryDisk original = moved.getDisk().copy();
+    moved.cutPower(/* keepsWitness= */ false);
+    moved.start();
+    scenario.cluster.awaitHealthy();
+    behind.kill();
+    scenario.measureWrite();
+
+    current.kill();
+    moved.replaceDisk(original);
+    moved.shareWitnessDisk(formerMachine);
+    moved.start();
+    behind.start();
+    scenario.runMillis(20_000);
+
+    assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
+    current.start();
+    assertThat(scenario.readStock(scenario.client)).isEqualTo(1);
+    scenario.verify();
+  }
+
+  @Test
+  void originalOnFormerMachineServesNoSoleReplicaThatItsCopyHasChanged() {
+    var replicated = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    Workload soleReplicas = Workload.createOnHealthyCluster(replicated, 3, 1);
+    SimulatedNode moved = replicated.findLeader(soleReplicas.getGroupId(0)).orElseThrow();
+    node.shareWitnessDisk(moved);
+    moved.kill();
+    MemoryDisk original = moved.getDisk().copy();
+    moved.cutPower(/* keepsWitness= */ false);
+    moved.start();
+    soleReplicas.writeToEveryBucket();
+
+    moved.replaceDisk(original);
+    moved.shareWitnessDisk(node);
+    moved.start();
+    replicated.getSimulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(replicated.findLeader(soleReplicas.getGroupId(0))).isEmpty();
   }
 
   @Test
