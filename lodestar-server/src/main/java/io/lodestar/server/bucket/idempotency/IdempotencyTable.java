@@ -214,6 +214,10 @@ public final class IdempotencyTable implements BucketStateModule {
   /** Returns the first segment from {@code minOrdinal} on that covers {@code millis}, or -1. */
   long findOrdinal(long millis, long minOrdinal) {
     int index = (int) Math.max(0, minOrdinal - firstOrdinal);
+    // The first segments can hold keys of release 0.3.0, whose text may state any time.
+    if (index < segments.size() && segments.get(index).coversTime(KeyIdentity.UNTIMED)) {
+      return firstOrdinal + index;
+    }
     if (index >= segments.size() || segments.getLast().runningMaxMillis < millis) {
       return -1;
     }

@@ -128,6 +128,23 @@ class IdempotencyTableTest {
     assertThat(table.getHorizonMillis()).isEqualTo(NOW_MILLIS + KeyIdentity.MAX_LEAD_MILLIS);
   }
 
+  /** Release 0.3.0 accepted any text, such as a key that names tomorrow's delivery slot. */
+  @Test
+  void keyOfRelease030IsFoundWhateverTimeItStates() {
+    for (long id = 1; id <= 200; id++) {
+      var record = new ByteWriter();
+      record.writeLong(NOW_MILLIS * 1000);
+      new KeyResult(id, FINGERPRINT, WriteStatus.APPLIED, 0, "", true).write(record);
+      applyRecord(Entries.LEGACY_KEY_RESULT, record);
+      table.sealFullSegment(IdempotencyTable.MAX_SEGMENT_BYTES);
+    }
+    copyTable();
+
+    assertThat(table.getSegments()).hasSizeGreaterThan(1);
+    assertThat(LongStream.rangeClosed(1, 200))
+        .allMatch(id -> findResult(id, NOW_MILLIS + 86_400_000) != null);
+  }
+
   @Test
   void filterHasFewFalsePositives() {
     var random = new SplittableRandom(1);
