@@ -42,7 +42,7 @@ class ModuleBoundaryTest {
       List.of(
           List.of("concurrent", "config", "clock", "context", "http", "network", "placement"),
           List.of("replication"),
-          List.of("bucket", "controller", "shard"),
+          List.of("bucket", "controller", "frontend", "shard"),
           List.of("history", "tiering", "stream", "rebuild", "audit"),
           List.of("api", "catalog", "monitoring"),
           List.of("node"));

@@ -242,7 +242,21 @@ public final class RaftReplica {
    * one.
    */
   public boolean confirmsLeader(long term) {
-    return recovery.canParticipate() && term >= state.term;
+    return term >= getMinConfirmedTerm();
+  }
+
+  /** Returns the lowest term for which {@link #confirmsLeader} holds, or the greatest long. */
+  public long getMinConfirmedTerm() {
+    return recovery.canParticipate() ? state.term : Long.MAX_VALUE;
+  }
+
+  /** Returns the nodes whose votes count now. The list is replaced whenever the quorum changes. */
+  public List<Integer> getEffectiveVoters() {
+    return state.membership.getVoters();
+  }
+
+  public int getQuorumSize() {
+    return state.membership.getQuorumSize();
   }
 
   public void onLeadershipConfirmed(int nodeId, long term, long round) {

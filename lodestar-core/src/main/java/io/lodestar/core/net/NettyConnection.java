@@ -242,6 +242,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     closeAfter(Unpooled.EMPTY_BUFFER, null);
   }
 
+  @Override
+  public void closeAsMalformed(MalformedDataException cause) {
+    LOG.warn("Closing {} after a malformed frame: {}", channel, cause.getMessage());
+    closeAfter(
+        new CloseNotice("malformed frame: " + cause.getMessage(), false).encodeFrame(), cause);
+  }
+
   /** Closes without sending the queued frames. */
   void abort(@Nullable Throwable cause) {
     if (!closed) {
@@ -313,8 +320,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       LOG.warn("Closing {}: {}", channel, e.getMessage());
       abort(e);
     } catch (MalformedDataException e) {
-      LOG.warn("Closing {} after a malformed frame: {}", channel, e.getMessage());
-      closeAfter(new CloseNotice("malformed frame: " + e.getMessage(), false).encodeFrame(), e);
+      closeAsMalformed(e);
     } catch (Throwable e) {
       loop.reportFailure(e);
       abort(e);

@@ -54,6 +54,11 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public void executeWithoutWakeUp(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
   public void executeBeforeFlush(Runnable task) {
     finalTasks.add(task);
   }

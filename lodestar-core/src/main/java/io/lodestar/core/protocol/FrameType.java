@@ -47,7 +47,7 @@ public final class FrameType {
 
   // 48 to 63: replication.
 
-  /** Opens a connection between two shards. */
+  /** Opens a connection between two shards, or two network threads. */
   public static final int PEER_HELLO = 48;
 
   /** The Raft messages of many groups. */
@@ -63,6 +63,12 @@ public final class FrameType {
 
   /** Ignored bytes, which test whether a connection delivers full packets. */
   public static final int PEER_PADDING = 53;
+
+  /** Between network threads: pairs of a varlong group id and the varlong term of its leader. */
+  public static final int PEER_CONFIRMATION = 54;
+
+  /** One byte for each pair of the oldest unanswered {@link #PEER_CONFIRMATION}: 1 confirms it. */
+  public static final int PEER_CONFIRMATION_REPLY = 55;
 
   /** Opens a connection for the transactions between two shards, and names its sender. */
   public static final int TRANSACTION_HELLO = 60;

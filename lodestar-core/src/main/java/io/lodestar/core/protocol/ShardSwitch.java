@@ -6,18 +6,11 @@ import io.lodestar.core.runtime.Connection;
 
 /**
  * Sends and reads {@link FrameType#SHARD_SWITCH}, which names the shard of the following frames on
- * a connection that several shards share.
+ * a client's connection. Until the first one, they are those of shard 0.
  */
 public final class ShardSwitch {
-  public static final int NO_SHARD = -1;
-
   private final ByteWriter frame = new ByteWriter();
   private int sendingShard;
-
-  /** {@code initialShard} is the one that the other side assumes, or {@link #NO_SHARD}. */
-  public ShardSwitch(int initialShard) {
-    sendingShard = initialShard;
-  }
 
   public static int readShard(byte[] frame) {
     var body = new ByteReader(frame);

@@ -2,6 +2,7 @@ package io.lodestar.core.runtime;
 
 import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.security.Caller;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,4 +103,9 @@ public interface Connection {
 
   /** Closes after sending the queued frames. {@link ConnectionListener#onClose} follows later. */
   void close();
+
+  /** Closes as if the listener had thrown {@code cause}, for a frame that another loop decoded. */
+  default void closeAsMalformed(MalformedDataException cause) {
+    close();
+  }
 }

@@ -24,6 +24,14 @@ public interface EventLoop extends Executor {
   }
 
   /**
+   * Like {@link #execute}, but a sleeping loop may run {@code task} only when something else wakes
+   * it. A wake-up costs the caller about 10 microseconds. Thread-safe.
+   */
+  default void executeWithoutWakeUp(Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Returns a Linux {@code eventfd} after whose signals the loop runs {@code onSignal}, or -1 if
    * the loop cannot watch one. It stays open until the loop ends. Thread-safe.
    */

@@ -4,13 +4,16 @@ import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Framed, ordered connections to the endpoints of nodes. An endpoint is a shard or the control
- * loop.
- */
+/** Framed, ordered connections to the endpoints of nodes. An endpoint is an event loop. */
 public interface Network {
   /** The endpoint of a node's control loop. Shards are endpoints 0 to {@code shardCount - 1}. */
   int CONTROL_ENDPOINT = -1;
+
+  /**
+   * The first endpoint of a node's network threads, which serve writes and lookups. Every greater
+   * number is valid too, and selects a thread by its remainder.
+   */
+  int FIRST_CLIENT_ENDPOINT = 1024;
 
   /** The size limit of one frame. A longer frame closes its connection. */
   int MAX_FRAME_BYTES = 32 << 20;

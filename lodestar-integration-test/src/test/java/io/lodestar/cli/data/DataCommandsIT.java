@@ -496,7 +496,7 @@ class DataCommandsIT {
     createTable("frames", "id INT", "id", 2);
     try (var environment = NettyEnvironment.forClient(TransportConfig.DEFAULT)) {
       EventLoop loop = environment.newEventLoop("test");
-      for (int endpoint : List.of(Network.CONTROL_ENDPOINT, 0, 1)) {
+      for (int endpoint : List.of(Network.CONTROL_ENDPOINT, 0, 1, Network.FIRST_CLIENT_ENDPOINT)) {
         for (byte[] frame :
             List.of(
                 new byte[] {127},

@@ -14,6 +14,7 @@ import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.protocol.ShardSwitch;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteRequestWriter;
 import io.lodestar.core.protocol.WriteStatus;
@@ -50,7 +51,12 @@ final class SessionOpener implements ConnectionListener, Responses.Handler {
     OperationWriter.writeDelete(output, key, List.of());
     operation = output.toByteArray();
     int shard = GroupIds.getShard(this.table.getGroupId(0), node.shardCount());
-    connection = supplyAsync(() -> network.connect(loop, node.address(), shard, this), loop).join();
+    connection =
+        supplyAsync(
+                () -> network.connect(loop, node.address(), Network.FIRST_CLIENT_ENDPOINT, this),
+                loop)
+            .join();
+    loop.execute(() -> new ShardSwitch().selectShard(connection, shard));
   }
 
   /** Returns once the first write of each session has a result, and fails at a refusal. */
@@ -101,7 +107,9 @@ final class SessionOpener implements ConnectionListener, Responses.Handler {
 
   @Override
   public void onFrame(Connection source, byte[] frame) {
-    frames.add(frame);
+    if (frame[0] != FrameType.SHARD_SWITCH) {
+      frames.add(frame);
+    }
   }
 
   @Override

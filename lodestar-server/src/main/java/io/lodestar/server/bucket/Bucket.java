@@ -1,8 +1,10 @@
 package io.lodestar.server.bucket;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.protocol.LookupRequests.PageRange;
+import io.lodestar.core.protocol.LookupRequest;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.rpc.RpcError;
@@ -77,12 +79,14 @@ public final class Bucket implements StateMachine {
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
       historyGuard.onLeadershipGained(hasKnownLeader);
+      publishView();
       proposeMissingDropRecord();
       context.listener().onLeadershipChange(changelog);
     }
 
     @Override
     public void onLeaderStopped() {
+      published.withdraw();
       lookups.onLeadershipLost();
       rows.getIndex().setFollower(true);
       context.listener().onLeadershipChange(changelog);
@@ -98,6 +102,7 @@ public final class Bucket implements StateMachine {
   private final BucketRole role;
   private final IndexSpaceWaiter indexSpace;
   private final Lookups lookups;
+  private final PublishedBucket published;
   private final HistoryLagMeter lagMeter;
   private final HistoryGuard historyGuard;
   private TableInfo table;
@@ -118,6 +123,7 @@ public final class Bucket implements StateMachine {
     this.table = table;
     this.bucket = bucket;
     this.replica = replica;
+    published = new PublishedBucket(bucket, replica.getPublished());
     changelog = new BucketChangelog(this, context.clock());
     role = new BucketRole(context, replica, changelog, new RoleListener());
     indexSpace = new IndexSpaceWaiter(context.index(), replica);
@@ -175,6 +181,7 @@ public final class Bucket implements StateMachine {
     if (isWider && leader != null) {
       leader.setSchema(table.schema());
     }
+    publishView();
   }
 
   /**
@@ -186,6 +193,7 @@ public final class Bucket implements StateMachine {
   public void markDropped() {
     if (!dropped) {
       dropped = true;
+      published.withdraw();
       rows.close();
       replica.onStateMachineChanged();
       context.listener().onDrop(changelog);
@@ -244,26 +252,43 @@ public final class Bucket implements StateMachine {
         : leader.commitKeyHorizon(isReset);
   }
 
-  /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
-  public void submitLookup(
-      Responder responder,
-      long tag,
-      byte[] key,
-      @Nullable PageRange page,
-      int cost,
-      long deadlineNanos) {
+  public void submitLookup(Responder responder, LookupRequest request) {
     lookupCount++;
-    lookups.submit(responder, tag, key, page, cost, deadlineNanos);
+    // Serving may have become possible by an event that only the replica has seen.
+    publishView();
+    lookups.submit(responder, request);
+  }
+
+  /** Halts the node if a network thread may answer lookups that this replica would refuse. */
+  public void verifyPublishedView() {
+    checkState(
+        isServing() || published.findView() == null,
+        "bucket %s is published, but does not serve",
+        this);
+  }
+
+  public PublishedBucket getPublished() {
+    return published;
+  }
+
+  /** Adds the lookups that network threads have answered to the counters and the metrics. */
+  public void collectLookupCount() {
+    int count = published.takeLookupCount();
+    if (count > 0) {
+      lookupCount += count;
+      context.lookupMetrics().countOperations(getGroupId(), count);
+    }
   }
 
   /**
    * Returns a counter of the bucket's changes and of this replica's lookups and ineffective writes.
    */
   public long countRequests() {
-    return getEndOffset() + lookupCount + role.countIneffectiveWrites();
+    return getEndOffset() + getLookupCount() + role.countIneffectiveWrites();
   }
 
   public long getLookupCount() {
+    collectLookupCount();
     return lookupCount;
   }
 
@@ -334,6 +359,7 @@ public final class Bucket implements StateMachine {
   public void close() {
     closed = true;
     role.close();
+    collectLookupCount();
     hotLog.close();
     rows.close();
     stateStore.close();
@@ -391,6 +417,8 @@ public final class Bucket implements StateMachine {
     }
     BucketLeader leader = findLeader();
     if (leader != null) {
+      // Before any result or stream reports the changes.
+      publishView();
       leader.onApplied();
     }
     stateStore.getKeyStore().storeChanges();
@@ -566,6 +594,15 @@ public final class Bucket implements StateMachine {
     return isLeader() && isReady() && !dropped && !historyGuard.blocksServing();
   }
 
+  /** Follows every change of the table, the rows or {@link #isServing}. */
+  void publishView() {
+    if (isServing()) {
+      published.publish(table, replica.getTerm(), rows.getIndex().publishRows());
+    } else {
+      published.withdraw();
+    }
+  }
+
   private void startLeading() {
     role.startLeading(state, EpochStarter.getRequiredNumber(replica, table));
   }
@@ -618,6 +655,7 @@ public final class Bucket implements StateMachine {
   }
 
   private void onReadinessChanged() {
+    publishView();
     replica.onStateMachineChanged();
     BucketLeader current = findLeader();
     if (current != null && rows.isReady()) {

@@ -133,6 +133,7 @@ public final class HistoryGuard {
     }
     if (history == null || end.offset() >= history.offset()) {
       history = end;
+      bucket.publishView();
     }
     hasAwaitedReport = replica.awaitsHistory();
     compareLog();
@@ -216,6 +217,7 @@ public final class HistoryGuard {
 
   private void recordComparison(Comparison result, TieredEnd end) {
     comparison = result;
+    bucket.publishView();
     Changelog changelog = bucket.getChangelog();
     long tieredOffset = 0;
     if (result == Comparison.EQUAL) {

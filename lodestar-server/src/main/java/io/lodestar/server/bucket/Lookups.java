@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.LookupRequest;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowValidator;
-import io.lodestar.core.schema.Schema;
 import io.lodestar.core.trace.RequestStage;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.server.bucket.request.Responder;
@@ -28,9 +28,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a bucket's lookups from the index, never from the overlay, after a majority has confirmed
- * the leader. From then on every later state of the index is a valid answer too, so a lookup may
- * still wait for the disk or for its client.
+ * Serves the lookups that a network thread could not answer. It reads the index, never from the
+ * overlay, after a majority has confirmed the leader. From then on every later state of the index
+ * is a valid answer too, so a lookup may still wait for the disk or for its client.
  */
 final class Lookups {
   private static final int PAGE_BYTES = 1 << 20;
@@ -286,25 +286,14 @@ final class Lookups {
     refused.forEach(Lookup::onRefused);
   }
 
-  /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
-  void submit(
-      Responder responder,
-      long tag,
-      byte[] key,
-      @Nullable PageRange page,
-      int cost,
-      long deadlineNanos) {
-    Schema schema = table.schema();
+  void submit(Responder responder, LookupRequest request) {
+    long tag = request.tag();
+    byte[] key = request.key();
+    PageRange page = request.page();
+    int cost = request.getCost();
     long hash;
     try {
-      validator.validateKey(
-          schema,
-          page == null ? schema.getKeyColumnCount() : schema.getBucketKeyColumnCount(),
-          key,
-          0,
-          key.length);
-      hash = schema.hashBucketKey(key, 0, key.length);
-      Keys.checkBucket(table, bucket, hash);
+      hash = Keys.hashLookup(table, bucket, request, validator);
       checkArgument(page == null || page.maxRowCount() > 0, "maxRowCount is not positive");
     } catch (IllegalArgumentException | MalformedDataException e) {
       Responses.writeLookupRefusal(
@@ -317,7 +306,8 @@ final class Lookups {
       if (!responder.isLowPriority()) {
         index.preload(key, hash);
       }
-      replica.confirmLeadership(new KeyLookup(responder, tag, hash, key, cost, deadlineNanos));
+      replica.confirmLeadership(
+          new KeyLookup(responder, tag, hash, key, cost, request.getDeadlineNanos()));
     } else {
       replica.confirmLeadership(new PrefixLookup(responder, tag, hash, key, page, cost));
     }

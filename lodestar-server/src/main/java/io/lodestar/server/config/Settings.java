@@ -128,6 +128,17 @@ public final class Settings {
           },
           "The number of event loops that own replicas. Up to half the cores raise a small cluster's peak rate; fewer save packets in a large one. Fixed when the node joins.");
 
+  public static final Setting<Integer> NETWORK_THREAD_COUNT =
+      defineComputed(
+          "network.threads",
+          ofInteger(0, 64),
+          "an eighth of the cores, from 1 to 8; 0 below 4 cores",
+          config -> {
+            int coreCount = config.getMachine().coreCount();
+            return coreCount < 4 ? 0 : Math.clamp(coreCount / 8, 1, 8);
+          },
+          "The number of event loops that own the clients' connections and answer lookups from memory. With 0, the shards' loops do that too.");
+
   public static final Setting<Long> MEMORY_BUDGET =
       defineComputed(
           "memory.budget",

@@ -29,6 +29,7 @@ final class UsageSampler {
   private static final ImmutableMap<String, String> GROUPS_BY_NAME_PREFIX =
       ImmutableMap.<String, String>builder()
           .put("shard-", "shards")
+          .put("network-", "network")
           .put("wal-", "wal")
           .put("index-flush", "index_flushes")
           .put("index-merge", "index_merges")

@@ -10,6 +10,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
+import io.lodestar.server.frontend.NetworkThread;
 import io.lodestar.server.history.store.MemberRegistry;
 import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.shard.Shard;
@@ -32,6 +33,7 @@ final class Member {
   private final Controller controller;
   private final Services services;
   private final List<Shard> shards;
+  private final List<NetworkThread> networkThreads;
   private final HeartbeatSender heartbeats;
   private final SoleControllerVerifier soleControllerVerifier;
   private Set<Integer> lostNodes = Set.of();
@@ -52,6 +54,7 @@ final class Member {
     this.controller = controller;
     this.services = services;
     shards = agents.stream().map(ShardAgent::getShard).toList();
+    networkThreads = startNetworkThreads(node, shards);
     var diskConfirmer = new DiskConfirmer(node, controllerLog, shards);
     diskConfirmer.registerRpcs();
     var reporter =
@@ -144,6 +147,11 @@ final class Member {
     return shards;
   }
 
+  /** May be called on any thread. */
+  List<NetworkThread> getNetworkThreads() {
+    return networkThreads;
+  }
+
   ConnectionListener acceptControllerPeer(Connection connection) {
     return controllerLog.host().acceptPeer(connection);
   }
@@ -206,6 +214,24 @@ final class Member {
     closings.add(runWithCallback(node.controlLoop(), controllerLog.wal()::close));
     shards.forEach(shard -> closings.add(runWithCallback(shard.getLoop(), shard::close)));
     return Futures.collectAll(closings);
+  }
+
+  private static List<NetworkThread> startNetworkThreads(NodeContext node, List<Shard> shards) {
+    int threadCount = node.config().get(Settings.NETWORK_THREAD_COUNT);
+    List<EventLoop> loops =
+        threadCount == 0
+            ? shards.stream().map(Shard::getLoop).toList()
+            : IntStream.range(0, threadCount)
+                .mapToObj(index -> node.environment().newEventLoop("network-" + index))
+                .toList();
+    for (Shard shard : shards) {
+      List<EventLoop> others =
+          loops.stream().filter(loop -> !loop.equals(shard.getLoop())).toList();
+      shard.getLoop().execute(() -> shard.getReplicaHost().monitorLoops(others));
+    }
+    return IntStream.range(0, loops.size())
+        .mapToObj(index -> new NetworkThread(node, loops.get(index), index, loops.size(), shards))
+        .toList();
   }
 
   private static CompletableFuture<ShardAgent> openShard(

@@ -28,6 +28,7 @@ import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.LeaderClient;
 import io.lodestar.server.controller.NodeRpcs;
+import io.lodestar.server.frontend.NetworkThread;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.store.MemberRegistry;
 import io.lodestar.server.http.HttpEndpoint;
@@ -140,6 +141,15 @@ public final class Node {
   /** Returns the shards, each of which may be used only on its loop; none before the start. */
   public List<Shard> getShards() {
     return Optional.ofNullable(member).map(Member::getShards).orElse(List.of());
+  }
+
+  /** Returns the cost of the writes and lookups that have been received and not answered. */
+  public long getRequestBytes() {
+    Member started = member;
+    return started == null
+        ? 0
+        : started.getShards().stream().mapToLong(Shard::getRequestBytes).sum()
+            + started.getNetworkThreads().stream().mapToLong(NetworkThread::getRequestBytes).sum();
   }
 
   /** Returns the continuous audit of each shard; none before the start. */

@@ -8,13 +8,12 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
-import io.lodestar.server.shard.Shard;
-import io.lodestar.server.shard.SharedConnection;
+import io.lodestar.server.frontend.NetworkThread;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns a node's inbound connections to its shards, stream loops and control loop. */
+/** Assigns a node's inbound connections to its event loops. */
 final class NodeAcceptor implements Network.Acceptor {
   private final EventLoop controlLoop;
   private final CallScheduler calls;
@@ -39,6 +38,9 @@ final class NodeAcceptor implements Network.Acceptor {
     if (current != null && endpoint < 0) {
       return current.getServices().getStreams().getEventLoop(endpoint);
     }
+    if (current != null && endpoint >= Network.FIRST_CLIENT_ENDPOINT) {
+      return getNetworkThread(current, endpoint).getLoop();
+    }
     return current != null && endpoint < current.getShards().size()
         ? current.getShards().get(endpoint).getLoop()
         : null;
@@ -49,9 +51,14 @@ final class NodeAcceptor implements Network.Acceptor {
     if (endpoint == Network.CONTROL_ENDPOINT) {
       return new FirstFrameRouter(frameType -> acceptControl(connection, frameType));
     }
+    Member current = requireNonNull(member);
+    if (endpoint >= Network.FIRST_CLIENT_ENDPOINT) {
+      return new FirstFrameRouter(
+          frameType -> getNetworkThread(current, endpoint).accept(connection, frameType));
+    }
     return endpoint < 0
-        ? requireNonNull(member).getServices().getStreams().accept(endpoint, connection)
-        : new FirstFrameRouter(frameType -> acceptShard(endpoint, connection, frameType));
+        ? current.getServices().getStreams().accept(endpoint, connection)
+        : current.getShards().get(endpoint).accept(connection);
   }
 
   /** A control connection carries calls, or the replication of the controller. */
@@ -63,17 +70,9 @@ final class NodeAcceptor implements Network.Acceptor {
     return current == null ? null : current.acceptControllerPeer(connection);
   }
 
-  private ConnectionListener acceptShard(int shardIndex, Connection connection, int frameType) {
-    List<Shard> shards = requireNonNull(member).getShards();
-    if (frameType != FrameType.SHARD_SWITCH) {
-      return shards.get(shardIndex).accept(connection);
-    }
-    return new SharedConnection(
-        shards.stream()
-            .map(shard -> new SharedConnection.Target(shard.getLoop(), shard::accept))
-            .toList(),
-        shardIndex,
-        connection);
+  private static NetworkThread getNetworkThread(Member member, int endpoint) {
+    List<NetworkThread> threads = member.getNetworkThreads();
+    return threads.get((endpoint - Network.FIRST_CLIENT_ENDPOINT) % threads.size());
   }
 
   /**

@@ -86,6 +86,7 @@ final class ShardAgent {
         unknownSchemaTableIds.add(bucket.getTable().id());
       }
       Replica replica = bucket.getReplica();
+      bucket.verifyPublishedView();
       recoveringCount += replica.isRecovering() ? 1 : 0;
       leaderlessCount += replica.getLeaderId() == NodeInfo.NO_NODE ? 1 : 0;
       if (replica.isLeader()) {

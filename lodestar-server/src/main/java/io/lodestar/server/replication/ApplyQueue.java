@@ -1,6 +1,5 @@
 package io.lodestar.server.replication;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,24 +8,19 @@ import java.util.List;
  * the queue.
  */
 final class ApplyQueue {
-  /** A callback ends in a socket write of 10 to 20 microseconds, which follows the slice. */
-  private static final int CALLBACKS_PER_ITERATION = 6;
-
   private final ReplicaQueue replicas;
-  private final SliceScheduler slices;
+
   private final SliceScheduler.Task task;
-  private final SliceScheduler.Task callbackTask;
+
   private final List<Runnable> passCallbacks = new ArrayList<>();
-  private final ArrayDeque<Runnable> dueCallbacks = new ArrayDeque<>();
 
   /** The replicas that the current pass has yet to visit. */
   private int remainingCount;
 
   ApplyQueue(SliceScheduler slices, ReplicaQueue.Kind kind, long maxDeferralNanos) {
-    this.slices = slices;
+
     replicas = new ReplicaQueue(kind);
     task = slices.newTask(this::applyNext, maxDeferralNanos);
-    callbackTask = slices.newTask(this::runDueCallbacks);
   }
 
   void add(HostedReplica replica) {
@@ -34,7 +28,7 @@ final class ApplyQueue {
     task.request();
   }
 
-  /** Runs {@code callback} in a later task, and not before the end of the current pass. */
+  /** Runs {@code callback} at the end of the current pass, or at once if there is none. */
   void runAfterPass(Runnable callback) {
     passCallbacks.add(callback);
     releaseCallbacksBetweenPasses();
@@ -55,19 +49,9 @@ final class ApplyQueue {
 
   private void releaseCallbacksBetweenPasses() {
     if (remainingCount == 0 && !passCallbacks.isEmpty()) {
-      dueCallbacks.addAll(passCallbacks);
+      List<Runnable> callbacks = List.copyOf(passCallbacks);
       passCallbacks.clear();
-      callbackTask.request();
+      callbacks.forEach(Runnable::run);
     }
-  }
-
-  private boolean runDueCallbacks() {
-    // With thousands of clients, a fixed number per iteration would fall behind.
-    int count = Math.max(CALLBACKS_PER_ITERATION, dueCallbacks.size() / 8);
-    for (; count > 0 && !dueCallbacks.isEmpty(); count--) {
-      dueCallbacks.remove().run();
-    }
-    slices.endSlice();
-    return !dueCallbacks.isEmpty();
   }
 }

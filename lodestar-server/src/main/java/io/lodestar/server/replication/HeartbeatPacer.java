@@ -1,6 +1,7 @@
 package io.lodestar.server.replication;
 
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.concurrent.PacedTask;
 import java.util.List;
 
 /**

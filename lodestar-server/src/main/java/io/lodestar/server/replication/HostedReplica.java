@@ -53,6 +53,7 @@ final class HostedReplica implements Replica {
   private final ReplicaContext context;
   private final RaftReplica raft;
   private final EntryApplier applier;
+  private final PublishedReplica published;
   private final BooleanSupplier canApply = this::canApply;
   private final EntryApplier.CommandConsumer commandConsumer = this::applyCommand;
   private @Nullable StateMachine stateMachine;
@@ -84,6 +85,7 @@ final class HostedReplica implements Replica {
             host.getMemory().sendReads(),
             new GroupBacklog(host, log.getGroupId()),
             this::wake);
+    published = new PublishedReplica(host.getNodeId());
     context = new ReplicaContext(host, this, log.getGroupId());
     raft =
         new RaftReplica(
@@ -171,9 +173,25 @@ final class HostedReplica implements Replica {
       logger.debug("Leading group {} in term {}", GroupIds.format(getGroupId()), servingTerm);
       machine.onLeadershipGained(servingTerm);
     }
+    if (!closed) {
+      published.publishAfterApplying(raft, isServingTermCurrent());
+    }
     raft.deliverReads();
     if (raft.needsFlush() || raft.needsSync()) {
       host.scheduleFlush(this);
+    }
+  }
+
+  void publishBeforeMessage() {
+    if (!closed) {
+      published.publishBeforeMessage(raft, isServingTermCurrent());
+    }
+  }
+
+  /** A leader that sends an unapplied commit index takes its lookups back from other threads. */
+  void applyBeforeFlush() {
+    if (servingTerm != 0 && countUnappliedEntries() > 0) {
+      applyEntries();
     }
   }
 
@@ -199,6 +217,7 @@ final class HostedReplica implements Replica {
 
   void close() {
     closed = true;
+    published.withdraw();
     endLeadership();
     context.announceLeadership(List.of(), 0);
     raft.stop();
@@ -209,6 +228,11 @@ final class HostedReplica implements Replica {
   @Override
   public long getGroupId() {
     return log.getGroupId();
+  }
+
+  @Override
+  public PublishedReplica getPublished() {
+    return published;
   }
 
   @Override

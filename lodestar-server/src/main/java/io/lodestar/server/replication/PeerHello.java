@@ -8,6 +8,7 @@ import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.security.Caller;
 import java.util.UUID;
 
 /**
@@ -15,11 +16,11 @@ import java.util.UUID;
  *
  * @param linkId a random number that pairs the two connections
  */
-record PeerHello(UUID clusterId, NodeInfo sender, int targetNodeId, long linkId) {
+public record PeerHello(UUID clusterId, NodeInfo sender, int targetNodeId, long linkId) {
   private static final int VERSION = 3;
   private static final int MAX_SHARD_COUNT = 1024;
 
-  ByteWriter encode() {
+  public ByteWriter encode() {
     var out = new ByteWriter();
     out.writeByte(FrameType.PEER_HELLO);
     out.writeByte(VERSION);
@@ -35,7 +36,7 @@ record PeerHello(UUID clusterId, NodeInfo sender, int targetNodeId, long linkId)
   }
 
   /** Decodes the frame after its type byte. */
-  static PeerHello decode(ByteReader in) {
+  public static PeerHello decode(ByteReader in) {
     int version = in.readByte();
     if (version != VERSION) {
       throw new MalformedDataException(
@@ -54,6 +55,18 @@ record PeerHello(UUID clusterId, NodeInfo sender, int targetNodeId, long linkId)
       return new PeerHello(clusterId, sender, in.readVarInt(), in.readLong());
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("invalid peer hello: " + e.getMessage(), e);
+    }
+  }
+
+  /** Throws {@link MalformedDataException} unless another node of the cluster meant this one. */
+  public void verify(Caller caller, UUID ownClusterId, int ownNodeId) {
+    if (!caller.isNode()) {
+      throw new MalformedDataException("only a node of the cluster may open a peer connection");
+    }
+    if (!clusterId.equals(ownClusterId) || targetNodeId != ownNodeId || sender.id() == ownNodeId) {
+      throw new MalformedDataException(
+          "node %d expected node %d of cluster %s, but this is node %d of cluster %s"
+              .formatted(sender.id(), targetNodeId, clusterId, ownNodeId, ownClusterId));
     }
   }
 }

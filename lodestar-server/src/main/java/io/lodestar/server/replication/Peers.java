@@ -55,7 +55,7 @@ final class Peers {
 
   private long medianRoundTripNanos;
   private boolean hasSlowLink;
-  private Set<Integer> lostNodes = Set.of();
+  private volatile Set<Integer> lostNodes = Set.of();
   private long lastRound;
   private boolean closed;
 
@@ -269,21 +269,7 @@ final class Peers {
 
   private InboundLink acceptHello(Connection connection, PeerHello hello) {
     int nodeId = hello.sender().id();
-    if (!connection.getCaller().isNode()) {
-      throw new MalformedDataException("only a node of the cluster may open a peer connection");
-    }
-    if (!hello.clusterId().equals(identity.clusterId())
-        || hello.targetNodeId() != identity.node().id()
-        || nodeId == identity.node().id()) {
-      throw new MalformedDataException(
-          "node %d expected node %d of cluster %s, but this is node %d of cluster %s"
-              .formatted(
-                  nodeId,
-                  hello.targetNodeId(),
-                  hello.clusterId(),
-                  identity.node().id(),
-                  identity.clusterId()));
-    }
+    hello.verify(connection.getCaller(), identity.clusterId(), identity.node().id());
     if (lostNodes.contains(nodeId)) {
       throw new MalformedDataException("node " + nodeId + " has been declared lost");
     }

@@ -16,6 +16,7 @@ import io.lodestar.raft.Message.RecoveryRequest;
 import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
+import io.lodestar.server.concurrent.PacedTask;
 import io.lodestar.server.network.BulkSender;
 import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.replication.ReplicaQueue.Kind;
@@ -25,7 +26,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -60,6 +63,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final PacedTask processTask;
   private final PacedTask flushTask;
   private final Long2ObjectMap<HostedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<Long, PublishedReplica> publishedReplicas = new ConcurrentHashMap<>();
   private final ReplicaQueue processQueue = new ReplicaQueue(Kind.PROCESS);
   private final ReplicaQueue flushQueue = new ReplicaQueue(Kind.FLUSH);
   private final ReplicaQueue nextSyncQueue = new ReplicaQueue(Kind.NEXT_SYNC);
@@ -79,6 +83,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private EventLoop.Timer tickTimer;
   private @Nullable ShardIndex index;
   private Runnable supersessionListener = () -> {};
+  private @Nullable LoopMonitor loopMonitor;
   private long backlogBytes;
 
   private long electionCount;
@@ -158,6 +163,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     var replica = new HostedReplica(this, storedGroups.openLog(groupId), placement, options);
     S stateMachine = stateMachineFactory.apply(replica);
     replicas.put(groupId, replica);
+    publishedReplicas.put(groupId, replica.getPublished());
     replica.start(stateMachine);
     peers.replayAnnouncements(groupId);
     return stateMachine;
@@ -178,6 +184,28 @@ public final class RaftReplicaHost implements ReplicaHost {
   @Override
   public void monitorIndex(ShardIndex index) {
     this.index = index;
+  }
+
+  @Override
+  public void monitorLoops(List<EventLoop> loops) {
+    loopMonitor = new LoopMonitor(loops, options.stallTicks());
+  }
+
+  boolean isHealthy() {
+    return disk.isHealthy() && !slow && (loopMonitor == null || !loopMonitor.isStalled());
+  }
+
+  @Override
+  public boolean confirmsLeader(int leaderId, long groupId, long term) {
+    PublishedReplica replica = publishedReplicas.get(groupId);
+    return replica != null
+        && replica.confirmsLeader(term)
+        && !peers.getLostNodes().contains(leaderId);
+  }
+
+  @Override
+  public boolean isRoundScheduled() {
+    return rounds.isScheduled();
   }
 
   @Override
@@ -464,6 +492,10 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   private void flushReplica(HostedReplica replica) {
+    replica.applyBeforeFlush();
+    if (replica.isClosed()) {
+      return;
+    }
     replica.getRaft().flush();
     replica.updateTraces(/* isFlushed= */ true);
     if (replica.getRaft().needsSync()) {
@@ -496,7 +528,8 @@ public final class RaftReplicaHost implements ReplicaHost {
       index.advanceStallClock(options.tickNanos());
       disk.setIndexStalled(index.getStallNanos() > options.stallTicks() * options.tickNanos());
     }
-    if (disk.tick(syncing)) {
+    boolean hasLoopChanged = loopMonitor != null && loopMonitor.tick();
+    if (disk.tick(syncing) || hasLoopChanged) {
       replicas.values().forEach(HostedReplica::wake);
     }
     tickQueue.drain(
@@ -524,6 +557,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   private void closeReplica(long groupId) {
+    publishedReplicas.remove(groupId);
     HostedReplica replica = replicas.remove(groupId);
     if (replica != null) {
       replica.close();

@@ -33,6 +33,8 @@ public interface Replica {
 
   long getGroupId();
 
+  PublishedReplica getPublished();
+
   /** Returns the id of the node that hosts this replica. */
   int getNodeId();
 

@@ -60,6 +60,7 @@ final class ReplicaContext implements RaftContext {
    */
   @Override
   public void send(int nodeId, Message message) {
+    replica.publishBeforeMessage();
     if ((message instanceof Message.AppendAccepted || message instanceof Message.AppendRejected)
         && peers.isNetworkSlow()
         && appendLink != null
@@ -144,7 +145,7 @@ final class ReplicaContext implements RaftContext {
 
   @Override
   public boolean isDiskHealthy() {
-    return host.getDisk().isHealthy() && !host.isSlow();
+    return host.isHealthy();
   }
 
   @Override

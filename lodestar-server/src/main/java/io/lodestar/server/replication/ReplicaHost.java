@@ -2,6 +2,7 @@ package io.lodestar.server.replication;
 
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.raft.DiskState;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
@@ -45,6 +46,15 @@ public interface ReplicaHost {
 
   /** Advances the stall clock of {@code index} at each tick, and hands over while it stalls. */
   void monitorIndex(ShardIndex index);
+
+  /** Makes the shard hand over its leaderships while one of {@code loops} runs no tasks. */
+  void monitorLoops(List<EventLoop> loops);
+
+  /** Answers another node's question whether it still leads a group. Thread-safe. */
+  boolean confirmsLeader(int leaderId, long groupId, long term);
+
+  /** Returns whether writes wait for a timer of this host's loop, which is set. Thread-safe. */
+  boolean isRoundScheduled();
 
   /**
    * Makes this shard judge its peers' speed, and passes each change of their verdict on it to

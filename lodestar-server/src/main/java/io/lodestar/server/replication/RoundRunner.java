@@ -82,6 +82,11 @@ final class RoundRunner {
     }
   }
 
+  /** Thread-safe. */
+  boolean isScheduled() {
+    return pacer.isTimerSet();
+  }
+
   boolean isDue() {
     return !isRunning() && !waiting.isEmpty() && pacer.isDue();
   }

@@ -21,7 +21,7 @@ final class SealPacer {
   private final long loadedDelayNanos;
   private final Runnable onDue;
   private long dueNanos;
-  private boolean timerSet;
+  private volatile boolean timerSet;
   private boolean hasRequest;
   private long firstRequestNanos;
   private long lastRequestNanos;
@@ -41,6 +41,11 @@ final class SealPacer {
       hasRequest = true;
       firstRequestNanos = lastRequestNanos;
     }
+  }
+
+  /** Thread-safe. */
+  boolean isTimerSet() {
+    return timerSet;
   }
 
   boolean isDue() {

@@ -5,9 +5,9 @@ import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs a shard's bulk work in one slice per loop iteration. A lookup passes through three
- * iterations of shard loops, so its latency then follows the length of a slice instead of the
- * shard's backlog. Tasks with work run round-robin. See journal/loop-slices.md.
+ * Runs a shard's bulk work in one slice per loop iteration. A lookup that misses the cache passes
+ * through three iterations of shard loops, so its latency then follows the length of a slice
+ * instead of the shard's backlog. Tasks with work run round-robin. See journal/loop-slices.md.
  */
 public final class SliceScheduler {
   /** Polling the sockets between two slices costs about 2% of this. */
@@ -68,7 +68,6 @@ public final class SliceScheduler {
   private final Runnable runner = this::runSlice;
   private boolean scheduled;
   private long scheduleNanos;
-  private boolean endRequested;
 
   public SliceScheduler(EventLoop loop) {
     this.loop = loop;
@@ -82,11 +81,6 @@ public final class SliceScheduler {
   /** Returns a task that yields to all others for {@code maxDeferralNanos} after its request. */
   Task newTask(BooleanSupplier step, long maxDeferralNanos) {
     return new Task(step, maxDeferralNanos);
-  }
-
-  /** Ends the slice after the current step, whose cost will follow it. */
-  void endSlice() {
-    endRequested = true;
   }
 
   private void scheduleSlice() {
@@ -110,7 +104,7 @@ public final class SliceScheduler {
       task.queued = false;
       task.runSteps(endNanos);
     } while (!tasks.isEmpty() && !hasEnded(endNanos));
-    endRequested = false;
+
     scheduled = false;
     if (!tasks.isEmpty()) {
       scheduleSlice();
@@ -118,6 +112,6 @@ public final class SliceScheduler {
   }
 
   private boolean hasEnded(long endNanos) {
-    return endRequested || loop.getNanoTime() - endNanos >= 0;
+    return loop.getNanoTime() - endNanos >= 0;
   }
 }

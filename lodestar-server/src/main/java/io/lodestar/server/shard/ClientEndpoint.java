@@ -1,65 +1,75 @@
 package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.LookupRequest;
 import io.lodestar.core.protocol.Priority;
-import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRequestBatch;
-import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.List;
-import java.util.function.BiConsumer;
 
-/** A shard's state for the requests of one connection: credit, waiting writes and responses. */
-final class ClientEndpoint implements Responder {
-  private final Caller caller;
+/**
+ * A shard's state for the requests of one connection: write credit, waiting writes and responses.
+ */
+public final class ClientEndpoint implements Responder {
+  private final RequestDispatcher dispatcher;
+  private final ClientChannel channel;
   private final Admission admission;
   private final ResponseBuffer responses;
   private final CreditPool.Account writeCredit;
-  private final CreditPool.Account lookupCredit;
   private final WriteScheduler.Source writes;
 
   ClientEndpoint(
       EventLoop loop,
       ReplicaHost host,
-      Connection connection,
+      ClientChannel channel,
       MemoryAccount responseMemory,
       Admission admission,
-      BiConsumer<ClientEndpoint, List<WriteRequestBatch>> evaluator) {
+      RequestDispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+    this.channel = channel;
     this.admission = admission;
-    caller = connection.getCaller();
-    responses =
-        new ResponseBuffer(loop, host, connection, responseMemory, this::writeAnnouncements);
+    responses = new ResponseBuffer(loop, host, channel, responseMemory, this::writeAnnouncement);
     writeCredit = admission.writeCredit().openAccount(responses::requestFlush);
-    lookupCredit = admission.lookupCredit().openAccount(responses::requestFlush);
-    writes = admission.scheduler().openSource(batches -> evaluator.accept(this, batches));
+    writes = admission.scheduler().openSource(batches -> dispatcher.submitBatches(this, batches));
+  }
+
+  /** Handles a frame that is not a lookup's, or throws {@link MalformedDataException}. */
+  public void onFrame(byte[] frame, long arrivalNanos) {
+    switch (frame[0]) {
+      case FrameType.PING -> answerPing();
+      case FrameType.WRITE -> dispatcher.dispatchWrites(this, frame, arrivalNanos);
+      case FrameType.CREDIT_REQUEST -> writeCredit.requestCredit(CreditRequest.read(frame));
+      default -> throw new MalformedDataException("unknown frame type " + (frame[0] & 0xff));
+    }
+  }
+
+  /** Takes lookups whose credit the network thread has charged. */
+  public void onLookups(List<LookupRequest> requests) {
+    requests.forEach(request -> dispatcher.submitLookup(this, request));
   }
 
   Caller getCaller() {
-    return caller;
+    return channel.getCaller();
   }
 
   /** Sends credit in advance, so that the first requests of a connection wait for none. */
-  void offerCredit() {
-    writeCredit.offerAdvance();
-    lookupCredit.offerAdvance();
-    responses.flush();
+  private void answerPing() {
+    if (channel.isWritable()) {
+      writeCredit.offerAdvance();
+      responses.flush();
+      channel.send(new byte[] {FrameType.PONG}, 0);
+    }
   }
 
-  void requestCredit(CreditRequest request) {
-    getAccount(request.kind()).requestCredit(request);
-  }
-
-  boolean tryCharge(RequestKind kind, long groupId, int cost) {
-    return getAccount(kind).tryCharge(groupId, cost);
-  }
-
-  String describeCreditLimit(RequestKind kind) {
-    return getAccount(kind).describeLimit();
+  CreditPool.Account getWriteCredit() {
+    return writeCredit;
   }
 
   /** Queues request batches that have been charged for their evaluation. */
@@ -75,17 +85,13 @@ final class ClientEndpoint implements Responder {
     responses.addSendListener(listener);
   }
 
-  void recordLookups(long nowNanos) {
-    admission.scheduler().recordRequest(nowNanos);
-  }
-
-  void onWritable() {
+  public void onWritable() {
     responses.onWritable();
   }
 
-  void onClose() {
+  public void onClose() {
     writeCredit.close();
-    lookupCredit.close();
+
     responses.onClose();
   }
 
@@ -107,7 +113,7 @@ final class ClientEndpoint implements Responder {
 
   @Override
   public void finishLookup(long groupId, int cost) {
-    admission.lookupCredit().release(groupId, cost);
+    channel.releaseLookup(groupId, cost);
   }
 
   @Override
@@ -125,12 +131,7 @@ final class ClientEndpoint implements Responder {
     responses.runWhenDrained(task, onTimeout);
   }
 
-  private CreditPool.Account getAccount(RequestKind kind) {
-    return kind == RequestKind.WRITE ? writeCredit : lookupCredit;
-  }
-
-  private void writeAnnouncements(ByteWriter frame) {
+  private void writeAnnouncement(ByteWriter frame) {
     writeCredit.writeAnnouncement(frame);
-    lookupCredit.writeAnnouncement(frame);
   }
 }

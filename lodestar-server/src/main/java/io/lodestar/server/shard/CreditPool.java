@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.memory.MemoryAccount;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.runtime.EventLoop;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * clients send it nothing. Grants are limited to another quarter plus the largest request, so one
  * stalled bucket never holds the whole capacity. See journal/admission.md.
  */
-final class CreditPool {
+public final class CreditPool {
 
   private static final int MAX_BASE_ADVANCE_BYTES = 64 << 10;
   private static final int MAX_ADVANCE_BYTES = 2 << 20;
@@ -35,7 +38,7 @@ final class CreditPool {
   private static final long RECLAIM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The credit of one connection. */
-  final class Account extends FairQueue.Flow {
+  public final class Account extends FairQueue.Flow {
     private final Runnable onAnnouncementDue;
 
     // Totals since the connection opened. Invariant: receivedBytes <= limitBytes.
@@ -65,7 +68,7 @@ final class CreditPool {
      * @return false if it must be refused: it exceeds the limit, or its credit was reclaimed and
      *     the pool is overcommitted by a quarter
      */
-    boolean tryCharge(long groupId, int cost) {
+    public boolean tryCharge(long groupId, int cost) {
       long coveredBytes = Math.min(cost, getGrantedBytes());
       grantedBytes -= coveredBytes;
       receivedBytes += cost;
@@ -78,15 +81,12 @@ final class CreditPool {
               || getUsedBytes() >= capacityBytes + capacityBytes / 4)) {
         return false;
       }
-      memory.acquire(cost);
-      if (usedBytesByBucket.addTo(groupId, cost) + cost >= capacityBytes / 4) {
-        fullBuckets.add(groupId);
-      }
+      acquire(groupId, cost);
       return true;
     }
 
     /** Returns why {@link #tryCharge} has just failed. */
-    String describeLimit() {
+    public String describeLimit() {
       return receivedBytes > maxLimitBytes
           ? "the connection has no credit: it sent %d bytes of requests, and its limit is %d"
               .formatted(receivedBytes, maxLimitBytes)
@@ -94,7 +94,7 @@ final class CreditPool {
               .formatted(getUsedBytes(), capacityBytes);
     }
 
-    void requestCredit(CreditRequest request) {
+    public void requestCredit(CreditRequest request) {
       // The totals are equal unless a side has miscounted, which must not block the connection.
       long correctionBytes = request.consumedBytes() - receivedBytes;
       receivedBytes += correctionBytes;
@@ -113,13 +113,13 @@ final class CreditPool {
     }
 
     /** Makes the next {@link #writeAnnouncement} offer credit in advance. */
-    void offerAdvance() {
+    public void offerAdvance() {
       needsAdvance = true;
       lastActiveInterval = reclaimInterval;
     }
 
     /** Adds the limit to a response frame, if the client has to learn it. */
-    void writeAnnouncement(ByteWriter frame) {
+    public void writeAnnouncement(ByteWriter frame) {
       if (needsAdvance && demands.isEmpty() && !closed) {
         needsAdvance = false;
         grantAdvance();
@@ -133,7 +133,7 @@ final class CreditPool {
       }
     }
 
-    void close() {
+    public void close() {
       closed = true;
       setGrantedBytes(0);
       accounts.remove(this);
@@ -244,19 +244,32 @@ final class CreditPool {
                 : CreditRequest.QUANTUM_BYTES);
   }
 
+  /**
+   * Returns one of {@code partCount} pools. Low priority gets the least with which a pool works.
+   */
+  public static CreditPool create(
+      EventLoop loop, RequestKind kind, Priority priority, MemoryBudget memory, int partCount) {
+    return new CreditPool(
+        loop,
+        kind,
+        memory.openAccount(
+            kind == RequestKind.WRITE ? MemoryPool.WRITES : MemoryPool.LOOKUPS,
+            priority == Priority.LOW ? Integer.MAX_VALUE : partCount));
+  }
+
   /** {@code onAnnouncementDue} must lead to a call of {@link Account#writeAnnouncement}. */
-  Account openAccount(Runnable onAnnouncementDue) {
+  public Account openAccount(Runnable onAnnouncementDue) {
     var account = new Account(onAnnouncementDue);
     accounts.add(account);
     return account;
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return memory.getUsedBytes();
   }
 
   /** Frees the cost of a request that {@link Account#tryCharge} accepted. */
-  void release(long groupId, int cost) {
+  public void release(long groupId, int cost) {
     memory.release(cost);
     long bucketBytes = usedBytesByBucket.addTo(groupId, -cost) - cost;
     checkState(bucketBytes >= 0, "groupId=%s has released %s bytes twice", groupId, -bucketBytes);
@@ -269,6 +282,19 @@ final class CreditPool {
       throttled.forEach(Account::announce);
     }
     scheduleGrants();
+  }
+
+  /** Moves a part of a charge to {@code groupId}, for which it must then be released. */
+  public void transfer(long chargedGroupId, long groupId, int cost) {
+    release(chargedGroupId, cost);
+    acquire(groupId, cost);
+  }
+
+  private void acquire(long groupId, int cost) {
+    memory.acquire(cost);
+    if (usedBytesByBucket.addTo(groupId, cost) + cost >= capacityBytes / 4) {
+      fullBuckets.add(groupId);
+    }
   }
 
   private long getBaseAdvanceBytes() {

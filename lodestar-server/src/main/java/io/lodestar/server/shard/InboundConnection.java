@@ -1,9 +1,7 @@
 package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.MalformedDataException;
-import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.FrameType;
-import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import java.util.Map;
@@ -11,24 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the frames of one connection to the parts of a shard. Its first frame tells whether it is
- * a peer's.
+ * a peer's. Writes and lookups arrive through a {@link ClientEndpoint} instead.
  */
 final class InboundConnection implements ConnectionListener {
-  private static final byte[] PONG_FRAME = {FrameType.PONG};
-
   private final Shard shard;
 
   private final Map<Integer, FrameHandler> handlers;
-  private final RequestDispatcher dispatcher;
-  private @Nullable ClientEndpoint client;
+
   private @Nullable ConnectionListener peer;
 
-  InboundConnection(
-      Shard shard, RequestDispatcher dispatcher, Map<Integer, FrameHandler> handlers) {
+  InboundConnection(Shard shard, Map<Integer, FrameHandler> handlers) {
     this.shard = shard;
 
     this.handlers = handlers;
-    this.dispatcher = dispatcher;
   }
 
   @Override
@@ -45,27 +38,13 @@ final class InboundConnection implements ConnectionListener {
       peer.onFrame(connection, frame);
       return;
     }
-    if (client == null) {
-      client = dispatcher.openEndpoint(connection, Priority.fromFirstFrame(frame));
-    }
-    switch (type) {
-      case FrameType.PING -> {
-        if (connection.isWritable()) {
-          client.offerCredit();
-          connection.send(PONG_FRAME, 0, PONG_FRAME.length);
-        }
-      }
-      case FrameType.WRITE -> dispatcher.dispatchWrites(client, frame);
-      case FrameType.LOOKUP -> dispatcher.dispatchLookups(client, frame);
-      case FrameType.CREDIT_REQUEST -> client.requestCredit(CreditRequest.read(frame));
-      case FrameType.RPC_REQUEST -> shard.getRpcServer().onFrame(connection, frame);
-      default -> {
-        FrameHandler handler = handlers.get(type);
-        if (handler == null) {
-          throw new MalformedDataException("unknown frame type " + type);
-        }
-        handler.onFrame(connection, frame);
-      }
+    FrameHandler handler = handlers.get(type);
+    if (type == FrameType.RPC_REQUEST) {
+      shard.getRpcServer().onFrame(connection, frame);
+    } else if (handler != null) {
+      handler.onFrame(connection, frame);
+    } else {
+      throw new MalformedDataException("unknown frame type " + type);
     }
   }
 
@@ -73,8 +52,8 @@ final class InboundConnection implements ConnectionListener {
   public void onWritable(Connection connection) {
     if (peer != null) {
       peer.onWritable(connection);
-    } else if (client != null) {
-      client.onWritable();
+    } else {
+
       handlers.values().stream().distinct().forEach(handler -> handler.onWritable(connection));
     }
   }
@@ -84,9 +63,7 @@ final class InboundConnection implements ConnectionListener {
     if (peer != null) {
       peer.onClose(connection, cause);
     }
-    if (client != null) {
-      client.onClose();
-    }
+
     handlers.values().stream().distinct().forEach(handler -> handler.onClose(connection));
   }
 }

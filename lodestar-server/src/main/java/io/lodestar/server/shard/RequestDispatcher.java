@@ -1,19 +1,14 @@
 package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.ByteReader;
-import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
-import io.lodestar.core.protocol.CreditRequest;
-import io.lodestar.core.protocol.LookupRequests;
-import io.lodestar.core.protocol.LookupRequests.PageRange;
+import io.lodestar.core.protocol.LookupRequest;
 import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.Refusal;
-import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRequestBatch;
-import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
@@ -25,14 +20,11 @@ import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decodes write and lookup frames, checks permissions and credit, and passes each request to its
- * bucket.
- */
+/** Decodes write frames, checks permissions and credit, and passes each request to its bucket. */
 final class RequestDispatcher {
   private static final String UNKNOWN_BUCKET_MESSAGE = "this shard has no replica of the bucket";
 
@@ -47,7 +39,7 @@ final class RequestDispatcher {
   private final MemorySampler memorySampler;
   private final RequestTracer writeTracer;
   private final RequestTracer lookupTracer;
-  private long overloadRefusalCount;
+  private final LongAdder overloadRefusalCount = new LongAdder();
 
   RequestDispatcher(
       EventLoop loop,
@@ -79,31 +71,30 @@ final class RequestDispatcher {
     this.host = host;
   }
 
-  long getOverloadRefusalCount() {
+  LongAdder getOverloadRefusalCount() {
     return overloadRefusalCount;
   }
 
   long getUsedBytes() {
-    return normalAdmission.getUsedBytes() + lowAdmission.getUsedBytes();
+    return normalAdmission.writeCredit().getUsedBytes() + lowAdmission.writeCredit().getUsedBytes();
   }
 
-  ClientEndpoint openEndpoint(Connection connection, Priority priority) {
+  ClientEndpoint openEndpoint(ClientChannel channel, Priority priority) {
     return new ClientEndpoint(
         loop,
         host,
-        connection,
+        channel,
         responseMemory,
         priority == Priority.LOW ? lowAdmission : normalAdmission,
-        this::submitBatches);
+        this);
   }
 
-  void dispatchWrites(ClientEndpoint client, byte[] frame) {
+  void dispatchWrites(ClientEndpoint client, byte[] frame, long arrivalNanos) {
     // The whole frame is decoded first, so a malformed one has no effect.
     List<WriteRequestBatch> batches = new ArrayList<>();
     input.wrap(frame, 1, frame.length - 1);
-    long nowNanos = loop.getNanoTime();
     while (input.hasRemaining()) {
-      batches.add(WriteRequestBatch.read(input, client.getCaller(), nowNanos));
+      batches.add(WriteRequestBatch.read(input, client.getCaller(), arrivalNanos));
     }
     input.clear();
     batches.removeIf(batch -> !chargeOrRefuse(client, batch));
@@ -113,16 +104,12 @@ final class RequestDispatcher {
   }
 
   private boolean chargeOrRefuse(ClientEndpoint client, WriteRequestBatch batch) {
-    if (client.tryCharge(RequestKind.WRITE, batch.groupId(), batch.getCost())) {
+    if (client.getWriteCredit().tryCharge(batch.groupId(), batch.getCost())) {
       return true;
     }
-    overloadRefusalCount++;
+    overloadRefusalCount.increment();
     Responses.writeWriteRefusal(
-        client.getFrame(),
-        batch,
-        Refusal.OVERLOADED,
-        0,
-        client.describeCreditLimit(RequestKind.WRITE));
+        client.getFrame(), batch, Refusal.OVERLOADED, 0, client.getWriteCredit().describeLimit());
     return false;
   }
 
@@ -130,7 +117,7 @@ final class RequestDispatcher {
     return wal.isFull() || memorySampler.getLogIndexes().isFull();
   }
 
-  private void submitBatches(ClientEndpoint client, List<WriteRequestBatch> batches) {
+  void submitBatches(ClientEndpoint client, List<WriteRequestBatch> batches) {
     Caller caller = client.getCaller();
     boolean isWalFull = wal.isFull();
     for (WriteRequestBatch batch : batches) {
@@ -146,10 +133,10 @@ final class RequestDispatcher {
       } else if (bucket.isElecting()) {
         bucket.runAfterElection(() -> submitBatches(client, List.of(batch)));
       } else if (isWalFull && bucket.isLeader()) {
-        overloadRefusalCount++;
+        overloadRefusalCount.increment();
         client.refuseBatch(batch, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
       } else if (memorySampler.getLogIndexes().isFull() && bucket.isLeader()) {
-        overloadRefusalCount++;
+        overloadRefusalCount.increment();
         client.refuseBatch(
             batch,
             Refusal.OVERLOADED,
@@ -165,52 +152,15 @@ final class RequestDispatcher {
     }
   }
 
-  void dispatchLookups(ClientEndpoint client, byte[] frame) {
-    input.wrap(frame, 1, frame.length - 1);
-    long nowNanos = loop.getNanoTime();
-    client.recordLookups(nowNanos);
-    while (input.hasRemaining()) {
-      int kind = input.readByte();
-      if (kind != LookupRequests.KEY && kind != LookupRequests.PREFIX) {
-        throw new MalformedDataException("unknown lookup kind " + kind);
-      }
-      long tag = input.readVarLong();
-      long groupId = input.readVarLong();
-      int schemaId = input.readVarInt();
-      long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(input.readVarInt());
-      byte[] key = input.readSizedBytes();
-      PageRange page =
-          kind == LookupRequests.PREFIX
-              ? new PageRange(input.readSizedBytes(), input.readVarInt())
-              : null;
-      int cost =
-          page == null
-              ? CreditRequest.getKeyLookupCost(key)
-              : CreditRequest.getPageLookupCost(key, page.afterKey());
-      if (!client.tryCharge(RequestKind.LOOKUP, groupId, cost)) {
-        overloadRefusalCount++;
-        Responses.writeLookupRefusal(
-            client.getFrame(),
-            tag,
-            Refusal.OVERLOADED,
-            0,
-            client.describeCreditLimit(RequestKind.LOOKUP));
-        continue;
-      }
-      submitLookup(client, tag, groupId, schemaId, key, page, cost, nowNanos, deadlineNanos);
-    }
+  /** Notes lookups of normal priority, to which writes of low priority yield. Thread-safe. */
+  void recordLookups(long nowNanos) {
+    normalAdmission.scheduler().recordRequest(nowNanos);
   }
 
-  private void submitLookup(
-      ClientEndpoint client,
-      long tag,
-      long groupId,
-      int schemaId,
-      byte[] key,
-      @Nullable PageRange page,
-      int cost,
-      long arrivalNanos,
-      long deadlineNanos) {
+  void submitLookup(ClientEndpoint client, LookupRequest request) {
+    long tag = request.tag();
+    long groupId = request.groupId();
+    int schemaId = request.schemaId();
     Caller caller = client.getCaller();
     Bucket bucket = buckets.apply(groupId);
     if (bucket == null) {
@@ -224,24 +174,16 @@ final class RequestDispatcher {
           0,
           caller.formatDenial(Permission.READ, bucket.getTable().name()));
     } else if (bucket.isElecting()) {
-      bucket.runAfterElection(
-          () ->
-              submitLookup(
-                  client, tag, groupId, schemaId, key, page, cost, arrivalNanos, deadlineNanos));
+      bucket.runAfterElection(() -> submitLookup(client, request));
       return;
     } else if (schemaId != bucket.getTable().schema().getId()) {
       refuseSchema(client, tag, bucket.getTable().schema(), schemaId);
     } else {
       bucket.submitLookup(
-          lookupTracer.chooseResponder(client, bucket, tag, arrivalNanos),
-          tag,
-          key,
-          page,
-          cost,
-          deadlineNanos);
+          lookupTracer.chooseResponder(client, bucket, tag, request.arrivalNanos()), request);
       return;
     }
-    client.finishLookup(groupId, cost);
+    client.finishLookup(groupId, request.getCost());
   }
 
   /**

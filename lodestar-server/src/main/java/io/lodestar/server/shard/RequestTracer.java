@@ -7,6 +7,7 @@ import io.lodestar.core.protocol.RequestTags;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.security.Caller;
 import io.lodestar.core.trace.RequestStage;
 import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.server.bucket.Bucket;
@@ -22,9 +23,9 @@ import org.slf4j.LoggerFactory;
  * Traces one kind of a shard's requests: a sample for the metrics, and those whose clients ask for
  * it. The others read no clock. See journal/request-trace.md.
  */
-final class RequestTracer {
+public final class RequestTracer {
   private static final Logger LOG = LoggerFactory.getLogger(RequestTracer.class);
-  private static final int SAMPLING_INTERVAL = 64;
+  public static final int SAMPLING_INTERVAL = 64;
 
   /** In an overload every request is slow, and the log must not add to it. */
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -53,7 +54,20 @@ final class RequestTracer {
         : client;
   }
 
-  private void logSlowRequest(TracedResponder request, long nowNanos) {
+  /** Takes the complete trace of a request that was sampled, or whose client asked for it. */
+  void recordTrace(
+      Caller caller, String tableName, long groupId, RequestTrace trace, boolean isSampled) {
+    // Requested traces would bias the metrics toward the clients that ask for them.
+    if (isSampled) {
+      metrics.recordTrace(GroupIds.getTableId(groupId), trace);
+    }
+    if (trace.getTotalNanos() >= slowNanos) {
+      logSlowRequest(caller, tableName, groupId, trace);
+    }
+  }
+
+  private void logSlowRequest(Caller caller, String tableName, long groupId, RequestTrace trace) {
+    long nowNanos = loop.getNanoTime();
     if (nowNanos - nextLogNanos < 0) {
       unloggedCount++;
       return;
@@ -61,11 +75,11 @@ final class RequestTracer {
     LOG.warn(
         "A {} of caller '{}' in bucket {} of table {} took {} ms: {}{}",
         kind.name().toLowerCase(Locale.ROOT),
-        request.client.getCaller().name(),
-        request.bucket.getBucket(),
-        request.bucket.getTable().name(),
-        TimeUnit.NANOSECONDS.toMillis(request.trace.getTotalNanos()),
-        request.trace,
+        caller.name(),
+        GroupIds.getBucket(groupId),
+        tableName,
+        TimeUnit.NANOSECONDS.toMillis(trace.getTotalNanos()),
+        trace,
         unloggedCount == 0 ? "" : " (" + unloggedCount + " slow ones since the previous line)");
     nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
     unloggedCount = 0;
@@ -130,13 +144,8 @@ final class RequestTracer {
       if (RequestTags.isTraced(tag)) {
         Responses.writeTrace(precedingFrame, kind, tag, firstSequence, operationCount, trace);
       }
-      // Requested traces would bias the metrics toward the clients that ask for them.
-      if (isSampled) {
-        metrics.recordTrace(GroupIds.getTableId(bucket.getGroupId()), trace);
-      }
-      if (trace.getTotalNanos() >= slowNanos) {
-        logSlowRequest(this, nowNanos);
-      }
+      recordTrace(
+          client.getCaller(), bucket.getTable().name(), bucket.getGroupId(), trace, isSampled);
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.lodestar.server.shard;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.FrameType;
-import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.ArrayDeque;
@@ -15,10 +14,10 @@ import java.util.function.Consumer;
 /**
  * Collects the responses to one connection, and sends them as one frame per loop iteration.
  *
- * <p>On a slow network, the results of writes wait up to two round trips, or four on a shared
- * connection, after the previous frame, unless a lookup's answer takes them along. Fewer packets
- * shorten the round trip where packets cause it (journal/packet-rate.md). A client that waits for
- * each result is never delayed, since its write takes that long.
+ * <p>On a slow network, the results of writes wait up to four round trips after the previous frame,
+ * unless a lookup's answer takes them along. Fewer packets shorten the round trip where packets
+ * cause it (journal/packet-rate.md). A client that waits for each result is never delayed, since
+ * its write takes that long.
  */
 final class ResponseBuffer {
   private static final int TARGET_FRAME_BYTES = 128 << 10;
@@ -28,9 +27,6 @@ final class ResponseBuffer {
   private static final long MAX_RESULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /** A shorter wait would save too few packets to justify its timer. */
-  static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long DEFERRAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -45,7 +41,7 @@ final class ResponseBuffer {
   private final EventLoop loop;
   private final ReplicaHost host;
   private final MemoryAccount memory;
-  private final Connection connection;
+  private final ClientChannel channel;
   private final Consumer<ByteWriter> trailerWriter;
   private final ByteWriter frame = new ByteWriter();
   private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
@@ -53,27 +49,26 @@ final class ResponseBuffer {
   private final Runnable flushTask = this::runScheduledFlush;
   private final Runnable resultFlushTask = this::flushResults;
   private int retainedBytes;
-  private long lastSendNanos;
+
   private long holdEndNanos;
   private boolean flushScheduled;
   private boolean resultFlushScheduled;
   private boolean expiryScheduled;
-  private boolean readingPaused;
+
   private boolean closed;
 
   /** {@code trailerWriter} may append to each frame just before it is sent. */
   ResponseBuffer(
       EventLoop loop,
       ReplicaHost host,
-      Connection connection,
+      ClientChannel channel,
       MemoryAccount memory,
       Consumer<ByteWriter> trailerWriter) {
     this.trailerWriter = trailerWriter;
     this.host = host;
     this.memory = memory;
     this.loop = loop;
-    this.connection = connection;
-    lastSendNanos = loop.getNanoTime() - MAX_RESULT_INTERVAL_NANOS;
+    this.channel = channel;
   }
 
   ByteWriter getFrame() {
@@ -106,7 +101,7 @@ final class ResponseBuffer {
   }
 
   boolean isCongested() {
-    return !closed && !connection.isWritable();
+    return !closed && !channel.isWritable();
   }
 
   void runWhenDrained(Runnable task, Runnable onTimeout) {
@@ -118,10 +113,6 @@ final class ResponseBuffer {
   void onWritable() {
     while (!deferredTasks.isEmpty() && !isCongested()) {
       deferredTasks.removeFirst().task().run();
-    }
-    if (readingPaused && !closed && !isCongested()) {
-      readingPaused = false;
-      connection.setReading(true);
     }
   }
 
@@ -158,15 +149,9 @@ final class ResponseBuffer {
   }
 
   private void flushResults() {
-    boolean isShared = connection instanceof DeferringConnection;
-    long intervalNanos =
-        Math.min((isShared ? 4 : 2) * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
-    long nowNanos = loop.getNanoTime();
-    long delayNanos = holdEndNanos - nowNanos;
-    if (!isShared) {
-      delayNanos = Math.max(delayNanos, lastSendNanos + intervalNanos - nowNanos);
-    }
-    if (delayNanos >= MIN_RESULT_DELAY_NANOS && frame.getLength() > 0) {
+    long intervalNanos = Math.min(4 * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
+    long delayNanos = holdEndNanos - loop.getNanoTime();
+    if (delayNanos >= ClientChannel.MIN_DELAY_NANOS && frame.getLength() > 0) {
       loop.schedule(delayNanos, resultFlushTask);
     } else {
       resultFlushScheduled = false;
@@ -198,24 +183,20 @@ final class ResponseBuffer {
     }
     trailerWriter.accept(frame);
     if (frame.getLength() > 1) {
-      lastSendNanos = loop.getNanoTime();
+
       if (!sendListeners.isEmpty()) {
         notifySendListeners(intervalNanos);
       }
       sendFrame(frame, intervalNanos);
     }
     trimFrame();
-    // A client that does not read its responses must not be able to queue more of them.
-    if (!readingPaused && isCongested()) {
-      readingPaused = true;
-      connection.setReading(false);
-    }
   }
 
   private void notifySendListeners(long intervalNanos) {
     var precedingFrame = new ByteWriter();
     precedingFrame.writeByte(FrameType.RESPONSE);
-    sendListeners.forEach(listener -> listener.beforeSend(precedingFrame, lastSendNanos));
+    long nowNanos = loop.getNanoTime();
+    sendListeners.forEach(listener -> listener.beforeSend(precedingFrame, nowNanos));
     sendListeners.clear();
     if (precedingFrame.getLength() > 1) {
       sendFrame(precedingFrame, intervalNanos);
@@ -223,10 +204,6 @@ final class ResponseBuffer {
   }
 
   private void sendFrame(ByteWriter content, long intervalNanos) {
-    if (connection instanceof DeferringConnection shared) {
-      shared.sendDeferred(content, intervalNanos);
-    } else {
-      connection.send(content);
-    }
+    channel.send(content.toByteArray(), intervalNanos);
   }
 }

@@ -12,6 +12,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
@@ -20,6 +21,8 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.security.Caller;
+import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.server.bucket.Bucket;
@@ -30,6 +33,7 @@ import io.lodestar.server.bucket.EvaluationMemory;
 import io.lodestar.server.bucket.EvaluationWorkspace;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
+import io.lodestar.server.bucket.PublishedBucket;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.bucket.idempotency.KeyBudget;
 import io.lodestar.server.clock.ClusterClock;
@@ -49,6 +53,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,8 +61,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The buckets of one event loop. It opens and removes them as the cluster metadata says, and is
- * where streams, tiering and other services attach. Every method, and the constructor, runs on that
- * loop.
+ * where streams, tiering and other services attach. The constructor and the methods run on that
+ * loop, unless they say otherwise.
  */
 public final class Shard {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
@@ -73,6 +78,8 @@ public final class Shard {
   private final ChangelogListeners listeners = new ChangelogListeners();
   private final Map<Integer, FrameHandler> frameHandlers = new TreeMap<>();
   private final Long2ObjectLinkedOpenHashMap<Bucket> buckets = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<Long, PublishedBucket> publishedBuckets = new ConcurrentHashMap<>();
+  private final RequestTracer lookupTracer;
   private final BucketContext context;
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
@@ -133,6 +140,9 @@ public final class Shard {
             new RequestMetrics(),
             new RequestMetrics(),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
+    lookupTracer =
+        new RequestTracer(
+            loop, RequestKind.LOOKUP, context.lookupMetrics(), options.slowRequestLatency());
     dispatcher =
         new RequestDispatcher(
             loop,
@@ -144,8 +154,7 @@ public final class Shard {
             host,
             new RequestTracer(
                 loop, RequestKind.WRITE, getWriteMetrics(), options.slowRequestLatency()),
-            new RequestTracer(
-                loop, RequestKind.LOOKUP, getLookupMetrics(), options.slowRequestLatency()));
+            lookupTracer);
     retention =
         new LogRetention(
             loop, wal, index, buckets.values(), memorySampler.getLogIndexes(), options);
@@ -186,17 +195,53 @@ public final class Shard {
   }
 
   public RequestMetrics getLookupMetrics() {
+    buckets.values().forEach(Bucket::collectLookupCount);
     return context.lookupMetrics();
   }
 
-  /** Returns the cost of the requests that have been received and not answered. */
+  /** Returns the cost of the writes that have been received and not answered. */
   public long getRequestBytes() {
     return dispatcher.getUsedBytes();
   }
 
   /** Returns how many requests were refused for a full WAL or a lack of credit. */
   public long getOverloadRefusalCount() {
-    return dispatcher.getOverloadRefusalCount();
+    return dispatcher.getOverloadRefusalCount().sum();
+  }
+
+  /** Counts lookups that a network thread has refused for a lack of credit. Thread-safe. */
+  public void countOverloadRefusals(int count) {
+    dispatcher.getOverloadRefusalCount().add(count);
+  }
+
+  /** Notes lookups of normal priority, to which writes of low priority yield. Thread-safe. */
+  public void recordLookups(long nowNanos) {
+    dispatcher.recordLookups(nowNanos);
+  }
+
+  /** Takes the trace of a lookup that a network thread has answered. Thread-safe. */
+  public void recordLookupTrace(
+      Caller caller, String tableName, long groupId, RequestTrace trace, boolean isSampled) {
+    loop.executeWithoutWakeUp(
+        () -> lookupTracer.recordTrace(caller, tableName, groupId, trace, isSampled));
+  }
+
+  /** Thread-safe. */
+  public @Nullable PublishedBucket findPublishedBucket(long groupId) {
+    return publishedBuckets.get(groupId);
+  }
+
+  /** Runs {@code task} on the loop, but wakes it only if no round is due to. Thread-safe. */
+  public void executeBeforeRound(Runnable task) {
+    loop.executeWithoutWakeUp(task);
+    // In this order, since the loop runs its tasks after the timer.
+    if (!host.isRoundScheduled()) {
+      loop.execute(() -> {});
+    }
+  }
+
+  public ClientEndpoint openClient(ClientChannel channel, Priority priority) {
+    return dispatcher.openEndpoint(channel, priority);
   }
 
   public @Nullable Bucket findBucket(long groupId) {
@@ -222,9 +267,9 @@ public final class Shard {
     }
   }
 
-  /** Returns the listener of a new connection, from a client or a peer. */
+  /** Returns the listener of a new connection to this shard's endpoint. */
   public ConnectionListener accept(Connection connection) {
-    return new InboundConnection(this, dispatcher, frameHandlers);
+    return new InboundConnection(this, frameHandlers);
   }
 
   /**
@@ -243,6 +288,7 @@ public final class Shard {
           ? metadata.isTableRemoved(bucket.getTable().id())
           : !isHosted(metadata, bucket.getGroupId())) {
         buckets.remove(bucket.getGroupId());
+        publishedBuckets.remove(bucket.getGroupId());
         bucket.close();
         removeStorage(metadata, bucket.getGroupId());
       }
@@ -415,6 +461,7 @@ public final class Shard {
           classifyEmptyReplica(bucket, placement);
         }
         buckets.put(groupId, bucket);
+        publishedBuckets.put(groupId, bucket.getPublished());
         listeners.onOpen(bucket.getChangelog());
       } else {
         bucket.updateTable(table.info());

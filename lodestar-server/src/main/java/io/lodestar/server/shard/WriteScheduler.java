@@ -156,7 +156,7 @@ final class WriteScheduler {
   /** The source whose turn continues with its next frame. It is not in {@link #sources}. */
   private @Nullable Source currentSource;
 
-  private long lastRequestNanos;
+  private volatile long lastRequestNanos;
   private int turnBytes;
   private boolean stallCheckScheduled;
 
@@ -187,9 +187,12 @@ final class WriteScheduler {
     return new WriteScheduler(loop, slices, backlogBytes, new WriteWindow(() -> 0), this);
   }
 
-  /** Notes a write or lookup of this scheduler's priority. */
+  /** Notes a write or lookup of this scheduler's priority. Thread-safe. */
   void recordRequest(long nowNanos) {
-    lastRequestNanos = nowNanos;
+    // A write for each frame would pass the cache line back and forth between the threads.
+    if (nowNanos - lastRequestNanos > IDLE_NANOS / 1000) {
+      lastRequestNanos = nowNanos;
+    }
   }
 
   Source openSource(Consumer<List<WriteRequestBatch>> evaluator) {

@@ -74,22 +74,6 @@ class SliceSchedulerTest {
   }
 
   @Test
-  void endSliceEndsOnlyTheCurrentSlice() {
-    BooleanSupplier steps = createSteps('a', 6);
-    slices
-        .newTask(
-            () -> {
-              if (trace.isEmpty()) {
-                slices.endSlice();
-              }
-              return steps.getAsBoolean();
-            })
-        .request();
-
-    assertThat(runAllSlices()).isEqualTo("a|aaaa|a|");
-  }
-
-  @Test
   void runSliceRunsOneSliceInTheCallAndQueuesTheRest() {
     slices.newTask(createSteps('a', 6)).runSlice();
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.lodestar.core.memory.MemoryAccount;
-import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.core.security.Caller;
 import io.lodestar.server.replication.ReplicaHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,43 +14,33 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ResponseBufferTest {
-  private record SentFrame(long millis, int responseCount) {}
+  private record SentFrame(long millis, int responseCount, long intervalMillis) {}
 
   private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
   private final List<SentFrame> frames = new ArrayList<>();
 
   @Test
-  void sendsEveryResultAtOnceOnFastNetwork() {
-    addResults(createBuffer(Duration.ofNanos(200_000)), 3);
+  void letsResultsWaitForFourRoundTrips() {
+    addResults(createBuffer(Duration.ofMillis(4)), 2);
 
-    assertThat(frames)
-        .containsExactly(new SentFrame(0, 1), new SentFrame(1, 1), new SentFrame(2, 1));
-  }
-
-  @Test
-  void coalescesResultsForTwoRoundTrips() {
-    addResults(createBuffer(Duration.ofMillis(4)), 5);
-    loop.runFor(Duration.ofSeconds(1));
-
-    assertThat(frames).containsExactly(new SentFrame(0, 1), new SentFrame(8, 4));
+    assertThat(frames).containsExactly(new SentFrame(0, 1, 16), new SentFrame(1, 1, 16));
   }
 
   @Test
   void limitsDelayOnVerySlowNetwork() {
-    addResults(createBuffer(Duration.ofSeconds(1)), 2);
-    loop.runFor(Duration.ofSeconds(1));
+    addResults(createBuffer(Duration.ofSeconds(1)), 1);
 
-    assertThat(frames).containsExactly(new SentFrame(0, 1), new SentFrame(20, 1));
+    assertThat(frames).containsExactly(new SentFrame(0, 1, 20));
   }
 
   @Test
   void sendsLookupAnswerAtOnceWithWaitingResults() {
     ResponseBuffer buffer = createBuffer(Duration.ofMillis(4));
-    addResults(buffer, 3);
+    buffer.getResultFrame(0).writeByte(0);
     buffer.getFrame().writeByte(0);
     loop.runFor(Duration.ofSeconds(1));
 
-    assertThat(frames).containsExactly(new SentFrame(0, 1), new SentFrame(3, 3));
+    assertThat(frames).containsExactly(new SentFrame(0, 2, 0));
   }
 
   @Test
@@ -59,7 +49,7 @@ class ResponseBufferTest {
     buffer.getResultFrame(Duration.ofMillis(80).toNanos()).writeByte(0);
     addResults(buffer, 12);
 
-    assertThat(frames).startsWith(new SentFrame(10, 11), new SentFrame(10, 1));
+    assertThat(frames).startsWith(new SentFrame(10, 11, 0), new SentFrame(10, 1, 0));
   }
 
   @Test
@@ -95,13 +85,28 @@ class ResponseBufferTest {
               return roundTrip.toNanos();
             });
     return new ResponseBuffer(
-        loop, host, new RecordingConnection(), MemoryAccount.withFixedLimit(1 << 20), _ -> {});
+        loop, host, new RecordingChannel(), MemoryAccount.withFixedLimit(1 << 20), _ -> {});
   }
 
-  private final class RecordingConnection extends DiscardingConnection {
+  private final class RecordingChannel implements ClientChannel {
     @Override
-    public void send(byte[] frame, int offset, int length) {
-      frames.add(new SentFrame(loop.getNanoTime() / 1_000_000, length - 1));
+    public Caller getCaller() {
+      return Caller.UNRESTRICTED;
+    }
+
+    @Override
+    public void send(byte[] frame, long intervalNanos) {
+      frames.add(
+          new SentFrame(
+              loop.getNanoTime() / 1_000_000, frame.length - 1, intervalNanos / 1_000_000));
+    }
+
+    @Override
+    public void releaseLookup(long groupId, int cost) {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
     }
   }
 }

@@ -41,6 +41,9 @@ final class AccessBatch {
       byte[] value,
       int valueOffset,
       int valueLength) {
+    if (!owner.hasUnpublishedPuts) {
+      owner.hasUnpublishedPuts = true;
+    }
     int offset = rows.reserve(RowLayout.HEADER_LENGTH);
     RowLayout.writeHeader(rows.getArray(), offset, sortKey, version, keyLength, valueLength);
     rows.writeBytes(key, keyOffset, keyLength);

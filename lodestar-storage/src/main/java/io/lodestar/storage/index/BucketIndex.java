@@ -187,6 +187,12 @@ public interface BucketIndex {
   void markStateChanged();
 
   /**
+   * Makes the puts so far visible to other threads, which can read no row between a put and the
+   * next call. Returns the same object until the index is cleared.
+   */
+  PublishedRows publishRows();
+
+  /**
    * Starts a flush that includes this bucket. It flushes the whole shard, so do not call it often.
    */
   void requestFlush();

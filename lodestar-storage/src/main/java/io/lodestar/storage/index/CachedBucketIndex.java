@@ -54,6 +54,8 @@ final class CachedBucketIndex implements BucketIndex {
   /** Identifies the cached rows. It changes with the partition. */
   private RecordOwner owner;
 
+  private @Nullable PublishedRows publishedRows;
+
   /** The rows of the flush in progress. */
   private DirtyRows.@Nullable Snapshot flushingRows;
 
@@ -331,6 +333,18 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
+  public PublishedRows publishRows() {
+    if (owner.hasUnpublishedPuts) {
+      batch.drain();
+      owner.hasUnpublishedPuts = false;
+    }
+    if (publishedRows == null) {
+      publishedRows = new PublishedRows(cache, owner);
+    }
+    return publishedRows;
+  }
+
+  @Override
   public void markStateChanged() {
     isStateChanged = true;
   }
@@ -462,6 +476,7 @@ final class CachedBucketIndex implements BucketIndex {
     cache.unregisterOwner(owner);
     owner = cache.registerOwner(residency);
     owner.isFollower = isFollower;
+    publishedRows = null;
   }
 
   private void invalidateReads() {

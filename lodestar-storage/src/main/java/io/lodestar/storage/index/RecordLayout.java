@@ -24,9 +24,6 @@ final class RecordLayout {
 
   static final byte LIVE = 1;
 
-  /** Read since it was appended, which saves it from eviction once. */
-  static final byte REFERENCED = 2;
-
   private static final int STATUS_OFFSET = 4;
   private static final int SLACK_OFFSET = 5;
 
@@ -41,10 +38,10 @@ final class RecordLayout {
     return (ROW_OFFSET + rowLength + (1 << ALIGNMENT_SHIFT) - 1) & -(1 << ALIGNMENT_SHIFT);
   }
 
-  static void writeHeader(byte[] array, int offset, int ownerId, byte status) {
+  static void writeHeader(byte[] array, int offset, int ownerId) {
     Bytes.putInt(array, offset, ownerId);
 
-    setStatus(array, offset, status);
+    setStatus(array, offset, LIVE);
     setSlackLength(array, offset, 0);
   }
 

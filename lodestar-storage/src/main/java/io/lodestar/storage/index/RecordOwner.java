@@ -18,7 +18,14 @@ final class RecordOwner {
   }
 
   final int id;
-  Residency residency;
+  volatile Residency residency;
+
+  /** Set once the records are no longer the bucket's rows. */
+  volatile boolean isAbandoned;
+
+  /** Set from a put until {@link BucketIndex#publishRows}. */
+  volatile boolean hasUnpublishedPuts;
+
   DirtyRows dirtyRows;
 
   /** Whether the replica answers no request, and so reads no row. */

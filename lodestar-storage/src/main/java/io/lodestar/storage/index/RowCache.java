@@ -70,6 +70,10 @@ final class RowCache {
     return log;
   }
 
+  AddressTable getTable() {
+    return table;
+  }
+
   long getMemoryBytes() {
     return log.getUsedBytes() + table.getMemoryBytes();
   }
@@ -91,6 +95,7 @@ final class RowCache {
 
   /** Abandons the owner's records, which eviction then discards. */
   void unregisterOwner(RecordOwner owner) {
+    owner.isAbandoned = true;
     if (owners.remove(owner.id) != null) {
       liveBytes -= owner.liveBytes;
     }
@@ -167,9 +172,7 @@ final class RowCache {
     int address = table.getAddress(hash, slot);
     byte[] array = log.getMemory().getArray(address);
     int offset = log.getMemory().getOffset(address);
-    if (RecordLayout.getStatus(array, offset) != RecordLayout.REFERENCED) {
-      RecordLayout.setStatus(array, offset, RecordLayout.REFERENCED);
-    }
+    table.markReferenced(hash, slot);
     row.wrap(array, offset + RecordLayout.ROW_OFFSET);
     return true;
   }
@@ -181,7 +184,7 @@ final class RowCache {
     int length = RecordLayout.computeLength(rowLength);
     int hash = RecordLayout.computeHash(owner.id, sortKey);
     int slot = findSlotOfRow(hash, owner.id, row, rowOffset);
-    byte status = RecordLayout.LIVE;
+
     if (slot != AddressTable.NOT_FOUND) {
       int oldAddress = table.getAddress(hash, slot);
       byte[] array = log.getMemory().getArray(oldAddress);
@@ -190,20 +193,22 @@ final class RowCache {
       if (length <= oldLength
           && oldLength - length <= RecordLayout.MAX_SLACK_LENGTH
           && owner.dirtyRows.isMutable(log.getDirtyPosition(oldAddress))) {
+        table.beginWrite(hash);
         System.arraycopy(row, rowOffset, array, offset + RecordLayout.ROW_OFFSET, rowLength);
+        table.endWrite(hash);
         RecordLayout.setSlackLength(array, offset, oldLength - length);
         return;
       }
-      status = RecordLayout.getStatus(array, offset);
+
       RecordLayout.setStatus(array, offset, RecordLayout.DEAD);
       subtractRecord(owner, oldAddress, oldLength);
     }
-    int address = appendDirtyRecord(owner, status, row, rowOffset);
+    int address = appendDirtyRecord(owner, row, rowOffset);
     appendedBytesSinceEviction += length;
     if (slot == AddressTable.NOT_FOUND) {
       table.addEntry(hash, address);
     } else {
-      table.setAddress(hash, slot, address);
+      table.setAddress(hash, slot, address, table.isReferenced(hash, slot));
     }
   }
 
@@ -307,20 +312,25 @@ final class RowCache {
       subtractRecord(owner, address, RecordLayout.getLength(array, offset));
       int rowOffset = offset + RecordLayout.ROW_OFFSET;
       boolean isRow = !RowLayout.isTombstone(array, rowOffset);
-      boolean isReferenced = RecordLayout.getStatus(array, offset) == RecordLayout.REFERENCED;
+      boolean isReferenced = table.isReferenced(hash, slot);
       if (owner.isWriteOnly()) {
         table.removeSlot(hash, slot);
       } else if (isRow && keepsAll && owner.isResident()) {
-        table.setAddress(hash, slot, appendDirtyRecord(owner, RecordLayout.LIVE, array, rowOffset));
+        table.setAddress(
+            hash, slot, appendDirtyRecord(owner, array, rowOffset), /* isReferenced= */ false);
       } else if ((isRow && keepsAll)
           || (isReferenced && !isOverCapacity && (isRow || !owner.isResident()))) {
         table.setAddress(
-            hash, slot, appendCleanRecord(owner, array, rowOffset, /* isTransient= */ false));
+            hash,
+            slot,
+            appendCleanRecord(owner, array, rowOffset, /* isTransient= */ false),
+            /* isReferenced= */ false);
       } else {
-        table.removeSlot(hash, slot);
-        if (isRow) {
+        // First, or another thread could take the missing row for an absent one.
+        if (isRow && !owner.isPartial()) {
           owner.residency = RecordOwner.Residency.PARTIAL;
         }
+        table.removeSlot(hash, slot);
       }
     }
     return scanOffset - startOffset;
@@ -340,10 +350,10 @@ final class RowCache {
         owner.cleanRecordCount);
   }
 
-  private int appendDirtyRecord(RecordOwner owner, byte status, byte[] row, int rowOffset) {
+  private int appendDirtyRecord(RecordOwner owner, byte[] row, int rowOffset) {
     int length = RecordLayout.computeLength(RowLayout.getLength(row, rowOffset));
     int address = log.allocateDirty(length, owner.isWriteOnly());
-    writeRecord(address, owner, status, row, rowOffset);
+    writeRecord(address, owner, row, rowOffset);
     owner.dirtyRows.addRecord(RowLayout.getSortKey(row, rowOffset), address, length);
     activeDirtyBytes += length;
     return address;
@@ -353,16 +363,16 @@ final class RowCache {
     int address =
         log.allocateClean(
             RecordLayout.computeLength(RowLayout.getLength(row, rowOffset)), isTransient);
-    writeRecord(address, owner, RecordLayout.LIVE, row, rowOffset);
+    writeRecord(address, owner, row, rowOffset);
     owner.cleanRecordCount++;
     return address;
   }
 
-  private void writeRecord(int address, RecordOwner owner, byte status, byte[] row, int rowOffset) {
+  private void writeRecord(int address, RecordOwner owner, byte[] row, int rowOffset) {
     byte[] array = log.getMemory().getArray(address);
     int offset = log.getMemory().getOffset(address);
     int rowLength = RowLayout.getLength(row, rowOffset);
-    RecordLayout.writeHeader(array, offset, owner.id, status);
+    RecordLayout.writeHeader(array, offset, owner.id);
     System.arraycopy(row, rowOffset, array, offset + RecordLayout.ROW_OFFSET, rowLength);
     liveBytes += RecordLayout.computeLength(rowLength);
     owner.liveBytes += RecordLayout.computeLength(rowLength);
@@ -373,7 +383,7 @@ final class RowCache {
     return findSlot(hash, ownerId, row, rowOffset + RowLayout.HEADER_LENGTH, keyLength);
   }
 
-  private int findSlot(int hash, int ownerId, byte[] key, int keyOffset, int keyLength) {
+  int findSlot(int hash, int ownerId, byte[] key, int keyOffset, int keyLength) {
     RecordMemory memory = log.getMemory();
     int slot = table.findFirstSlot(hash);
     for (; slot != AddressTable.NOT_FOUND; slot = table.findNextSlot(hash, slot)) {

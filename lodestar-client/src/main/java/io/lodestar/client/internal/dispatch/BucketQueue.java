@@ -31,11 +31,8 @@ abstract class BucketQueue {
 
   private record Timeout(long millis, String reason, LodestarException exception) {}
 
-  /**
-   * On this many nodes, a frame has so few rows that its packet costs more than a hand-off between
-   * shards.
-   */
-  private static final int MIN_SHARING_NODE_COUNT = 5;
+  /** On this many nodes, a frame has so few rows that a long wait to fill its packet pays off. */
+  private static final int MIN_SPARSE_NODE_COUNT = 5;
 
   final Dispatcher dispatcher;
   final TableContext table;
@@ -292,7 +289,7 @@ abstract class BucketQueue {
     String reason = "";
     for (int remaining = table.getReplicas(bucket).size(); remaining > 0; remaining--) {
       ShardLink candidate = dispatcher.getLink(table.getLeader(bucket));
-      candidate.connectIfDue(table.getNodeCount() >= MIN_SHARING_NODE_COUNT);
+      candidate.connectIfDue(table.getNodeCount() >= MIN_SPARSE_NODE_COUNT);
       if (candidate.isAvailable()) {
         dispatcher.stopAwaitingLink(this);
         return candidate;

@@ -11,10 +11,8 @@ import io.lodestar.client.internal.routing.ShardAddress;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.runtime.Network;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +34,9 @@ public final class Dispatcher {
 
   private static final int MAX_POOLED_BATCH_COUNT = 16;
 
+  /** A node that replaces another at its address gets a channel of its own. */
+  private record NodeAddress(int nodeId, Address address) {}
+
   private final ClientContext client;
   private final Queue<WriteBatch> batchPool = new ArrayBlockingQueue<>(MAX_POOLED_BATCH_COUNT);
   private final EventLoop loop;
@@ -45,8 +46,8 @@ public final class Dispatcher {
   private final Map<TableContext, TableQueues> tables = new LinkedHashMap<>();
   private final Map<ShardAddress, ShardLink> links = new LinkedHashMap<>();
 
-  /** The newest shared channel to each node. */
-  private final Map<Address, NodeChannel> sharedChannels = new HashMap<>();
+  /** The newest channel to each node. */
+  private final Map<NodeAddress, NodeChannel> channels = new LinkedHashMap<>();
 
   private final Long2ObjectOpenHashMap<Receiver> receivers = new Long2ObjectOpenHashMap<>();
 
@@ -63,7 +64,7 @@ public final class Dispatcher {
   private final List<Request> releasedRequests = new ArrayList<>();
 
   private long nextReceiverId;
-  private long tickCount;
+
   private int unreleasedRequestCount;
   private boolean ticking;
   private boolean stopped;
@@ -159,30 +160,14 @@ public final class Dispatcher {
     }
   }
 
-  /** Returns a channel to which the link to {@code target} can be added. */
-  NodeChannel openChannel(ShardAddress target, boolean prefersSharing) {
-    // A link that ignored a better channel would close its own again and again to move there.
-    boolean isShared = prefersSharing || hasBetterChannel(target);
-    NodeChannel channel = isShared ? sharedChannels.get(target.address()) : null;
-    if (channel == null || !channel.canAdd(target.shard())) {
-      Network network = client.getEnvironment().getNetwork();
-      channel =
-          new NodeChannel(
-              loop,
-              target.shard(),
-              isShared,
-              listener -> network.connect(loop, target.address(), target.shard(), listener));
-      if (isShared) {
-        sharedChannels.put(target.address(), channel);
-      }
+  NodeChannel openChannel(ShardAddress target) {
+    var node = new NodeAddress(target.nodeId(), target.address());
+    NodeChannel channel = channels.get(node);
+    if (channel == null || channel.isClosed()) {
+      channel = new NodeChannel(loop, client.getEnvironment().getNetwork(), target.address());
+      channels.put(node, channel);
     }
     return channel;
-  }
-
-  /** Returns whether the link to {@code target} could join a working channel of other links. */
-  boolean hasBetterChannel(ShardAddress target) {
-    NodeChannel channel = sharedChannels.get(target.address());
-    return channel != null && channel.canAdd(target.shard()) && channel.isResponsive();
   }
 
   /** Returns the id for the tags of {@code receiver}. */
@@ -309,9 +294,6 @@ public final class Dispatcher {
       }
     }
     tickLinks(nowNanos);
-    if (++tickCount % ShardLink.REJOIN_TICK_COUNT == 0 && !sharedChannels.isEmpty()) {
-      List.copyOf(links.values()).forEach(ShardLink::leaveSeparateChannelIfIdle);
-    }
     activeQueues.removeIf(this::deactivateIfEmpty);
     if (tables.values().removeIf(TableQueues::isDropped)) {
       receivers
@@ -369,7 +351,7 @@ public final class Dispatcher {
       }
     }
     links.values().forEach(ShardLink::flush);
-    links.values().forEach(link -> link.disconnect(failure.getMessage()));
+    List.copyOf(channels.values()).forEach(channel -> channel.close(failure.getMessage()));
     // Ends the confirmations that could not be sent.
     activeQueues.forEach(queue -> queue.failAll(failure));
     publishReleasedBytes();

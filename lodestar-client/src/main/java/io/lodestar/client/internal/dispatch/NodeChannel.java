@@ -2,67 +2,43 @@ package io.lodestar.client.internal.dispatch;
 
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.ShardSwitch;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
-import java.util.BitSet;
+import io.lodestar.core.runtime.Network;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A connection to a node, for the link to one shard or for those to several, whose requests then
- * share packets. The node serves it on the loop of its first shard, the home shard. See
- * journal/connection-per-node.md.
- */
+/** A connection to a network thread of a node. The links to all of its shards share the packets. */
 final class NodeChannel implements ConnectionListener {
-  private static final long MAX_RESPONSIVE_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** A multiple of every usual number of network threads, so that clients spread evenly. */
+  private static final int ENDPOINT_COUNT = 840;
 
   private final EventLoop loop;
-  private final int homeShard;
-  private final boolean shared;
   private final Connection connection;
-  private final ShardSwitch shardSwitch;
+  private final ShardSwitch shardSwitch = new ShardSwitch();
   private final List<ShardLink> links = new CopyOnWriteArrayList<>();
-
-  /** The node keeps a shard's credit as long as the connection, so each shard joins only once. */
-  private final BitSet joinedShards = new BitSet();
-
   private int receivingShard;
   private long lastFrameNanos;
   private long lastWriteNanos;
   private boolean closed;
 
-  NodeChannel(
-      EventLoop loop,
-      int homeShard,
-      boolean isShared,
-      Function<ConnectionListener, Connection> connector) {
+  NodeChannel(EventLoop loop, Network network, Address address) {
     this.loop = loop;
-    this.homeShard = homeShard;
-    shared = isShared;
-    receivingShard = homeShard;
-    shardSwitch = new ShardSwitch(isShared ? ShardSwitch.NO_SHARD : homeShard);
-    lastFrameNanos = loop.getNanoTime() - MAX_RESPONSIVE_SILENCE_NANOS;
-    connection = connector.apply(this);
+    lastFrameNanos = loop.getNanoTime();
+    int endpoint = Network.FIRST_CLIENT_ENDPOINT + loop.getRandom().nextInt(ENDPOINT_COUNT);
+    connection = network.connect(loop, address, endpoint, this);
   }
 
-  int getHomeShard() {
-    return homeShard;
+  boolean isClosed() {
+    return closed;
   }
 
-  boolean isShared() {
-    return shared;
-  }
-
-  boolean canAdd(int shard) {
-    return !closed && !joinedShards.get(shard);
-  }
-
-  boolean isResponsive() {
-    return loop.getNanoTime() - lastFrameNanos < MAX_RESPONSIVE_SILENCE_NANOS;
+  /** Returns for how long no shard has sent anything. */
+  long getSilenceNanos() {
+    return loop.getNanoTime() - lastFrameNanos;
   }
 
   boolean isWritable() {
@@ -70,16 +46,17 @@ final class NodeChannel implements ConnectionListener {
   }
 
   void addLink(ShardLink link) {
-    joinedShards.set(link.getShard());
+
     links.add(link);
   }
 
-  /** Closes the connection with its last link. */
-  void removeLink(ShardLink link) {
-    links.remove(link);
-    if (links.isEmpty()) {
+  /** Disconnects all links, since the node keeps a shard's credit as long as the connection. */
+  void close(String reason) {
+    if (!closed) {
       closed = true;
       connection.close();
+      links.forEach(link -> link.handleClose(reason));
+      links.clear();
     }
   }
 
@@ -131,9 +108,6 @@ final class NodeChannel implements ConnectionListener {
 
   @Override
   public void onClose(Connection source, @Nullable Throwable cause) {
-    closed = true;
-    String reason =
-        cause == null ? "the connection was closed" : String.valueOf(cause.getMessage());
-    links.forEach(link -> link.disconnect(reason));
+    close(cause == null ? "the connection was closed" : String.valueOf(cause.getMessage()));
   }
 }

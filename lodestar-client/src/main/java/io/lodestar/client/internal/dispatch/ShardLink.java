@@ -37,14 +37,10 @@ final class ShardLink {
   private static final int SUSPECT_TICK_COUNT = 10;
   private static final int CLOSE_TICK_COUNT = 100;
 
-  /** Links that a silence has spread over several channels rejoin after this many ticks. */
-  static final int REJOIN_TICK_COUNT = 50;
-
-  private static final String REJOIN_REASON = "the link moves to the node's shared connection";
-
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MAX_ADAPTIVE_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_SPARSE_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A client with fewer unanswered writes would wait for little gain. */
   private static final int MIN_ADAPTIVE_WRITE_COUNT = 4;
@@ -71,7 +67,7 @@ final class ShardLink {
   private int silentTickCount;
   private boolean flushRequested;
   private EventLoop.@Nullable Timer coalescingTimer;
-  private int separatedTickCount;
+  private boolean isSparse;
 
   ShardLink(Dispatcher dispatcher, ShardAddress address) {
     this.dispatcher = dispatcher;
@@ -102,14 +98,14 @@ final class ShardLink {
     return state == State.READY || state == State.CONNECTING;
   }
 
-  /** With {@code sharesConnection}, the links to a node use one connection. */
-  void connectIfDue(boolean sharesConnection) {
+  /** {@code isSparse} says that a table is on so many nodes that its frames have few rows. */
+  void connectIfDue(boolean isSparse) {
+    this.isSparse |= isSparse;
     if (state == State.DISCONNECTED && loop.getNanoTime() - reconnectNanos >= 0) {
       state = reconnectDelayNanos == 0 ? State.CONNECTING : State.SUSPECT;
       silentTickCount = 0;
       dispatcher.activateLink(this);
-      separatedTickCount = 0;
-      channel = dispatcher.openChannel(address, sharesConnection);
+      channel = dispatcher.openChannel(address);
       channel.addLink(this);
       sendPing();
     }
@@ -161,25 +157,14 @@ final class ShardLink {
       silentTickCount = 0;
     } else if (++silentTickCount == PING_TICK_COUNT) {
       sendPing();
-    } else if (silentTickCount == SUSPECT_TICK_COUNT && channel.getHomeShard() == getShard()) {
+    } else if (silentTickCount == SUSPECT_TICK_COUNT) {
       fail(State.SUSPECT, "the node is not responding");
-    } else if (silentTickCount == SUSPECT_TICK_COUNT || silentTickCount == CLOSE_TICK_COUNT) {
-      // On the channel of another shard, that one may be what is silent.
-      disconnect("the node is not responding");
-    }
-    if (state == State.READY
-        && dispatcher.hasBetterChannel(address)
-        && ++separatedTickCount >= REJOIN_TICK_COUNT) {
-      disconnect(REJOIN_REASON);
+    } else if (silentTickCount >= CLOSE_TICK_COUNT
+        && channel.getSilenceNanos() >= SUSPECT_TICK_COUNT * Dispatcher.TICK_NANOS) {
+      // While other shards answer, a new connection would not help this one.
+      channel.close("the node is not responding");
     }
     inUse = false;
-  }
-
-  /** An idle link gets no ticks, and would keep a connection of its own for good. */
-  void leaveSeparateChannelIfIdle() {
-    if (!active && state == State.READY && dispatcher.hasBetterChannel(address)) {
-      disconnect(REJOIN_REASON);
-    }
   }
 
   /** Returns whether further ticks would change nothing until the link is used again. */
@@ -188,11 +173,8 @@ final class ShardLink {
         && responses.isEmpty();
   }
 
-  void disconnect(String reason) {
-    if (channel != null) {
-      channel.removeLink(this);
-      channel = null;
-    }
+  void handleClose(String reason) {
+    channel = null;
     reconnectNanos = loop.getNanoTime() + reconnectDelayNanos;
     reconnectDelayNanos =
         Math.min(
@@ -243,14 +225,18 @@ final class ShardLink {
 
   /**
    * Where writes are slow, waiting costs less in proportion, and packets usually cost more. On a
-   * shared channel, the wait is long enough for most writes to leave with a lookup.
+   * sparse link, the wait is long enough for most writes to leave with a lookup.
    */
   private long getCoalescingNanos(NodeChannel current) {
     if (coalescingNanos == 0 || current.countAwaitedWrites() < MIN_ADAPTIVE_WRITE_COUNT) {
       return coalescingNanos;
     }
-    long adaptiveNanos = responses.getWriteLatencyNanos() / (current.isShared() ? 1 : 2);
-    return Math.max(coalescingNanos, Math.min(adaptiveNanos, MAX_ADAPTIVE_COALESCING_NANOS));
+    long latencyNanos = responses.getWriteLatencyNanos();
+    return Math.max(
+        coalescingNanos,
+        isSparse
+            ? Math.min(latencyNanos, MAX_SPARSE_COALESCING_NANOS)
+            : Math.min(latencyNanos / 2, MAX_COALESCING_NANOS));
   }
 
   private void fail(State newState, String reason) {

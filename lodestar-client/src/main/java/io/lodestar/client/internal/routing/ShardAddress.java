@@ -2,7 +2,7 @@ package io.lodestar.client.internal.routing;
 
 import io.lodestar.core.runtime.Address;
 
-/** One shard of one node: {@code shard} is the endpoint to connect to at {@code address}. */
+/** One shard of one node. */
 public record ShardAddress(int nodeId, Address address, int shard) {
   @Override
   public String toString() {

@@ -18,7 +18,6 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.node.ClusterInitializer;
 import io.lodestar.server.node.ClusterInitializer.ClusterId;
 import io.lodestar.server.replication.Replica;
-import io.lodestar.server.shard.Shard;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
 import java.io.UncheckedIOException;
@@ -55,6 +54,8 @@ public final class SimulatedCluster {
           "blob.location",
           "memory",
           "shards",
+          "1",
+          "network.threads",
           "1",
           "controller.replicas",
           "3",
@@ -234,8 +235,7 @@ public final class SimulatedCluster {
   public long countRequestBytes() {
     return nodes.stream()
         .filter(SimulatedNode::isRunning)
-        .flatMap(node -> node.getNode().getShards().stream())
-        .mapToLong(Shard::getRequestBytes)
+        .mapToLong(node -> node.getNode().getRequestBytes())
         .sum();
   }
 

@@ -129,6 +129,7 @@ public final class RandomRun {
       kinds.add(FaultKind.STALLED_CONNECTION);
       kinds.add(FaultKind.DEAD_CONNECTION);
     }
+    settings.put("network.threads", Long.toString(seed / 7 % 3));
     if (pausesClients) {
       kinds.add(FaultKind.CLIENT_PAUSE);
     }

@@ -13,9 +13,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * A client's links to the shards of one node, which share a connection for tables on many nodes.
- */
+/** A client's links to the shards of one node, which share a connection. */
 class NodeChannelTest {
   private static final int NODE_COUNT = 5;
 
@@ -45,7 +43,6 @@ class NodeChannelTest {
     return admin.await(client.client().openTableAsync(name));
   }
 
-  /** Reads every bucket for 8 s, which exceeds the delay after which a link changes its channel. */
   private void lookUpRows(List<Table> tables) {
     List<Row> keys = LongStream.range(0, 40).mapToObj(id -> Row.of("id", id)).toList();
     for (int round = 0; round < 160; round++) {

@@ -9,7 +9,7 @@ import io.lodestar.testkit.simulation.cluster.Workload;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A client of many nodes has one connection to each, whatever their shard count. */
+/** A client has one connection to each node, whatever their shard count. */
 class SharedChannelScenarioTest {
   private static final int NODE_COUNT = 5;
   private static final int SHARD_COUNT = 3;
@@ -18,7 +18,7 @@ class SharedChannelScenarioTest {
   private static final long MAX_CONNECTION_COUNT = NODE_COUNT + 3;
 
   @Test
-  void linksSeparateDuringSilenceAndThenRejoin() {
+  void linksKeepTheirConnectionThroughSilence() {
     var cluster =
         new SimulatedCluster(
             new Simulation(1), NODE_COUNT, Map.of("shards", Integer.toString(SHARD_COUNT)));
@@ -33,9 +33,6 @@ class SharedChannelScenarioTest {
     writeToAllBuckets(scenario, 15);
     scenario.network.heal();
     writeToAllBuckets(scenario, 15);
-    assertThat(scenario.network.countConnections(host)).isGreaterThan(MAX_CONNECTION_COUNT);
-
-    writeToAllBuckets(scenario, 150);
     assertThat(scenario.network.countConnections(host)).isLessThanOrEqualTo(MAX_CONNECTION_COUNT);
     scenario.verify();
   }

@@ -1,4 +1,4 @@
-package io.lodestar.server.replication;
+package io.lodestar.server.concurrent;
 
 import io.lodestar.core.runtime.EventLoop;
 
@@ -6,7 +6,7 @@ import io.lodestar.core.runtime.EventLoop;
  * Runs a task on request: at once after an idle period, and otherwise at a bounded average rate, so
  * that batches grow with load and an idle shard adds no wait.
  */
-final class PacedTask {
+public final class PacedTask {
   private final EventLoop loop;
   private final long intervalNanos;
   private final long burstNanos;
@@ -16,7 +16,7 @@ final class PacedTask {
   /** When the next run would be due if no burst were allowed. */
   private long dueNanos;
 
-  PacedTask(EventLoop loop, long intervalNanos, int burstCount, Runnable task) {
+  public PacedTask(EventLoop loop, long intervalNanos, int burstCount, Runnable task) {
     this.loop = loop;
     this.intervalNanos = intervalNanos;
     burstNanos = (burstCount - 1) * intervalNanos;
@@ -28,7 +28,7 @@ final class PacedTask {
         };
   }
 
-  void request() {
+  public void request() {
     if (scheduled) {
       return;
     }

@@ -1,0 +1,25 @@
+package io.lodestar.server.shard;
+
+import io.lodestar.core.security.Caller;
+
+/**
+ * A shard's end of a client's connection, which a network thread owns. Used on the shard's loop.
+ */
+public interface ClientChannel {
+  /** A shorter wait would save too few packets to justify its timer. */
+  long MIN_DELAY_NANOS = 2_000_000;
+
+  Caller getCaller();
+
+  /**
+   * Takes over {@code frame}. It leaves with the connection's next frame that does not wait, and at
+   * the latest {@code intervalNanos} after the previous one.
+   */
+  void send(byte[] frame, long intervalNanos);
+
+  /** Frees the credit of a lookup, together with the next frame. */
+  void releaseLookup(long groupId, int cost);
+
+  /** Returns false while the client has too many unread responses. */
+  boolean isWritable();
+}
