@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The frames of one connection that its socket has not accepted yet, and the limits on them. */
 final class SendQueue {
+  /** The few small frames of a typical packet share one buffer. */
+  private static final int MIN_CHUNK_BYTES = 2 << 10;
+
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int LOW_WATER_MARK_BYTES = 1 << 20;
   private static final int HIGH_WATER_MARK_BYTES = 2 << 20;
@@ -38,7 +41,7 @@ final class SendQueue {
     ByteBuf chunk = unflushedChunks.peekLast();
     if (chunk == null || chunk.writableBytes() < framedLength) {
       // A chunk that stays queued behind a slow reader should be about as large as its contents.
-      int capacity = chunk == null ? 0 : Math.min(4 * chunk.capacity(), CHUNK_BYTES);
+      int capacity = chunk == null ? MIN_CHUNK_BYTES : Math.min(4 * chunk.capacity(), CHUNK_BYTES);
       chunk = ByteBufAllocator.DEFAULT.directBuffer(Math.max(framedLength, capacity));
       unflushedChunks.add(chunk);
     }
