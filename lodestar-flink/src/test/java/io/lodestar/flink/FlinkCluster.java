@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,6 @@ import org.apache.flink.runtime.checkpoint.CheckpointException;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.AccessExecutionGraph;
-import org.apache.flink.runtime.executiongraph.AccessExecutionVertex;
 import org.apache.flink.runtime.jobmaster.JobMasterGateway;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
@@ -54,7 +54,7 @@ public final class FlinkCluster implements AutoCloseable {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
   private static final String LOOPBACK = "127.0.0.1";
 
-  private final MiniCluster miniCluster;
+  private final MonitoredMiniCluster miniCluster;
   private final String savepointDirectory;
   private int taskManagerIndex;
 
@@ -71,7 +71,7 @@ public final class FlinkCluster implements AutoCloseable {
       throws Exception {
     this.savepointDirectory = savepointDirectory.toUri().toString();
     miniCluster =
-        new MiniCluster(
+        new MonitoredMiniCluster(
             new MiniClusterConfiguration.Builder()
                 .setConfiguration(
                     Configuration.fromMap(
@@ -151,20 +151,23 @@ public final class FlinkCluster implements AutoCloseable {
   }
 
   public void waitUntilRunning(JobID job) {
-    Polling.waitUntil(
-        "all tasks of the job run",
-        TIMEOUT,
-        () -> {
-          AccessExecutionGraph graph = getGraph(job);
-          assertThat(graph.getState())
-              .as(() -> graph.getFailureInfo().getExceptionAsString())
-              .isNotEqualTo(JobStatus.FAILED);
-          return graph.getState() == JobStatus.RUNNING
-              && StreamSupport.stream(graph.getAllExecutionVertices().spliterator(), false)
-                  .map(AccessExecutionVertex::getExecutionState)
-                  .allMatch(
-                      state -> state == ExecutionState.RUNNING || state == ExecutionState.FINISHED);
-        });
+    miniCluster.waitUntilRunning(job, TIMEOUT);
+  }
+
+  /** Cancels the job as soon as a task has reached {@code state}, and waits for its end. */
+  void cancelInState(JobID job, ExecutionState state) {
+    var states =
+        List.of(ExecutionState.DEPLOYING, ExecutionState.INITIALIZING, ExecutionState.RUNNING);
+    var reachedStates = states.subList(states.indexOf(state), states.size());
+    // It polls without a pause, because a task is in the first two states for milliseconds.
+    while (StreamSupport.stream(getGraph(job).getAllExecutionVertices().spliterator(), false)
+        .noneMatch(task -> reachedStates.contains(task.getExecutionState()))) {
+      assertThat(hasEnded(job) || Thread.interrupted())
+          .as("the job or the test has ended")
+          .isFalse();
+    }
+    miniCluster.cancelJob(job).join();
+    Polling.waitUntil("the job has ended", TIMEOUT, () -> hasEnded(job));
   }
 
   /** Waits for the tasks whose names contain {@code namePart}. */
@@ -270,11 +273,11 @@ public final class FlinkCluster implements AutoCloseable {
   }
 
   private AccessExecutionGraph getGraph(JobID job) {
-    return miniCluster.getExecutionGraph(job).join();
+    return miniCluster.fetchGraph(job);
   }
 
   @Override
   public void close() {
-    miniCluster.closeAsync().join();
+    miniCluster.close();
   }
 }

@@ -71,7 +71,10 @@ final class ModelRun {
                 getServerRegion(seeds.getFirst(), Phase.HOT));
         var readers = new ReadSteps()) {
       readers.startEngines(cluster, usesPython);
-      return new ModelRun(cluster, seeds).runPhases(readers, stallsCommits);
+      List<SeedFailure> failures = new ModelRun(cluster, seeds).runPhases(readers, stallsCommits);
+      // Closing the engines can throw, which would hide these.
+      failures.forEach(System.out::println);
+      return failures;
     } finally {
       originalSettings.applyToThisJvm();
     }

@@ -36,7 +36,6 @@ public final class ModelTestCommand {
       if (failures.isEmpty()) {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
       } else {
-        failures.forEach(System.out::println);
         System.out.println("The data and logs of these seeds are in " + directory);
       }
       return failures.stream().mapToLong(SeedFailure::seed).distinct().count();

@@ -126,6 +126,9 @@ public record FlinkChecks(FlinkCluster flink) {
             .executeSql(query);
     // Flink's conversion to LocalDate fails far outside the years 0 to 9999.
     try (CloseableIterator<RowData> rows = ((TableResultInternal) result).collectInternal()) {
+      if (!isBounded) {
+        flink.waitUntilRunning(result);
+      }
       while ((isBounded || actual.size() < expected.size()) && rows.hasNext()) {
         actual.add(FlinkRecord.copyOf(rows.next(), columns));
       }

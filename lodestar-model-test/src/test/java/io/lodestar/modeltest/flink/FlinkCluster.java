@@ -1,14 +1,15 @@
 package io.lodestar.modeltest.flink;
 
+import io.lodestar.flink.MonitoredMiniCluster;
 import io.lodestar.modeltest.harness.ModelCluster;
 import java.io.Closeable;
 import java.nio.file.Files;
 import java.util.Map;
 import java.util.Random;
 import org.apache.flink.configuration.Configuration;
-import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.TableResult;
 
 /** One Flink cluster in this JVM, which runs the jobs of all seeds. */
 public final class FlinkCluster implements Closeable {
@@ -16,7 +17,7 @@ public final class FlinkCluster implements Closeable {
   private static final int SLOT_COUNT = 32;
 
   private final String servers;
-  private final MiniCluster miniCluster;
+  private final MonitoredMiniCluster miniCluster;
 
   public FlinkCluster(ModelCluster cluster) throws Exception {
     servers = cluster.getServers();
@@ -43,7 +44,7 @@ public final class FlinkCluster implements Closeable {
                 "io.tmp.dirs",
                 Files.createDirectory(cluster.getDirectory().resolve("flink")).toString()));
     miniCluster =
-        new MiniCluster(
+        new MonitoredMiniCluster(
             new MiniClusterConfiguration.Builder()
                 .setConfiguration(configuration)
                 .setNumSlotsPerTaskManager(SLOT_COUNT)
@@ -53,6 +54,7 @@ public final class FlinkCluster implements Closeable {
 
   /** Returns a session with the Lodestar catalog. {@code runtimeMode} is batch or streaming. */
   TableEnvironment createSession(Random random, String runtimeMode) {
+    miniCluster.checkTaskManagers();
     TableEnvironment session =
         TableEnvironment.create(
             Configuration.fromMap(
@@ -73,8 +75,17 @@ public final class FlinkCluster implements Closeable {
     return session;
   }
 
+  /**
+   * Call this before closing the result of an unbounded query, which cancels its job. Flink's
+   * collect sink throws if it is closed before it was opened, and that stops the task manager.
+   */
+  void waitUntilRunning(TableResult result) {
+    miniCluster.waitUntilRunning(
+        result.getJobClient().orElseThrow().getJobID(), ModelCluster.TIMEOUT);
+  }
+
   @Override
   public void close() {
-    miniCluster.closeAsync().join();
+    miniCluster.close();
   }
 }
