@@ -28,6 +28,15 @@ share its blind spots, and neither sees HTTP, the command line, SQL, or a real l
 
 The changelog is not trusted either: each change must be one write's effect under a model of the documented semantics.
 
+## One set of checkers
+
+The simulator first had checkers of its own, for independence. Every feature then needed two, and the simulator's were the weaker: they checked linearizability per key instead of per bucket,
+counted unknown deletes instead of matching them, and did not order a client's failed conditions. The simulator now converts its records, and calls `ChangelogChecker`. The checkers still share no code with the product,
+and each rule has a test that violates it. The simulator keeps its own types for rows and operations, which its scenarios use, and the checks that need its inside view, such as those of indexes and blobs.
+
+The first run reported false violations in four tests. The shared checker put an owner without changes into bucket 0, which the promise check never noticed because it writes every owner first.
+A client's failed condition on such an owner then inherited the position of its pending write to bucket 0. Such owners now have an empty log of their own.
+
 ## What it found
 
 | Finding | Cause | Fix |

@@ -32,6 +32,10 @@ final class FinalChangelog {
     }
   }
 
+  boolean hasOwner(long owner) {
+    return bucketsByOwner.containsKey(owner);
+  }
+
   int getBucketCount() {
     return buckets.size();
   }

@@ -31,16 +31,12 @@ import io.lodestar.testkit.event.EventLog;
 import io.lodestar.testkit.event.StreamedChange;
 import io.lodestar.testkit.event.TableEvent;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs all checks on a recording. The changelog that was read last is their reference. */
 public final class RecordingChecker {
@@ -51,17 +47,18 @@ public final class RecordingChecker {
 
   private final List<Event> events;
   private final Report report;
+  private final ChangelogChecker requests;
   private final FinalChangelog changelog;
-  private final List<LinearizabilityChecker> linearizability = new ArrayList<>();
 
   /** What a named reader's offsets may be: the last acknowledged commit, or any failed one. */
   private final Set<Map<Integer, Long>> failedCommits = new HashSet<>();
 
   private Map<Integer, Long> acknowledgedCommit = Map.of();
 
-  private RecordingChecker(List<Event> events, FinalChangelog changelog, Report report) {
+  private RecordingChecker(List<Event> events, ChangelogChecker requests, Report report) {
     this.events = events;
-    this.changelog = changelog;
+    this.requests = requests;
+    changelog = requests.changelog;
     this.report = report;
   }
 
@@ -80,12 +77,20 @@ public final class RecordingChecker {
     ReusedNameChecker.checkEvents(events, report);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
-    List<StreamedChange> changes = readFinalChanges(events, header.bucketCount(), report);
-    if (changes != null) {
-      new RecordingChecker(
-              events, new FinalChangelog(header.bucketCount(), changes, report), report)
-          .checkRequests(header);
+    Optional<Trailer> trailer = selectEvents(events, Trailer.class).findFirst();
+    if (trailer.isEmpty()) {
+      report.addViolation(Violation.Rule.STREAM_END, "the final changelog was not read");
+      return report;
     }
+    List<StreamedChange> changes =
+        selectEvents(events, Delivery.class)
+            .filter(delivery -> delivery.streamId() == trailer.get().streamId())
+            .map(Delivery::change)
+            .toList();
+    List<WriteAttempt> writes = selectEvents(events, WriteAttempt.class).toList();
+    ChangelogChecker.checkWrites(header.bucketCount(), changes, writes, report)
+        .ifPresent(
+            requests -> new RecordingChecker(events, requests, report).checkRequests(header));
     return report;
   }
 
@@ -138,43 +143,20 @@ public final class RecordingChecker {
         && failure.message().contains("over a minute ahead of the cluster time");
   }
 
-  /** Returns null if the changelog cannot serve as the reference. */
-  private static @Nullable List<StreamedChange> readFinalChanges(
-      List<Event> events, int bucketCount, Report report) {
-    Optional<Trailer> trailer = selectEvents(events, Trailer.class).findFirst();
-    if (trailer.isEmpty()) {
-      report.addViolation(Violation.Rule.STREAM_END, "the final changelog was not read");
-      return null;
-    }
-    List<StreamedChange> changes =
-        selectEvents(events, Delivery.class)
-            .filter(delivery -> delivery.streamId() == trailer.get().streamId())
-            .map(Delivery::change)
-            .toList();
-    long[] endOffsets = new long[bucketCount];
-    for (StreamedChange change : changes) {
-      if (change.offset() != endOffsets[change.bucket()]++) {
-        report.addViolation(
-            Violation.Rule.STREAM_ORDER,
-            "the final changelog has a gap or a duplicate at %s",
-            change);
-        return null;
-      }
-    }
-    return changes;
-  }
-
   private void checkRequests(Header header) {
-    checkWrites();
     var times = new TimeChecker(header.originMicros(), report);
     var streams = new StreamChecker(changelog, header.schema(), times, report);
-    var scans = new ScanChecker(changelog, header.schema(), times, linearizability, report);
+    var scans =
+        new ScanChecker(changelog, header.schema(), times, requests.linearizability, report);
     for (Event event : events) {
       switch (event) {
         case WriteAttempt write ->
             report.incrementCount(
                 "write attempts: " + write.client() + " " + write.outcome().status());
-        case Lookup lookup -> addLookup(lookup);
+        case Lookup lookup -> {
+          report.incrementCount("lookups: " + lookup.client());
+          requests.addLookup(lookup);
+        }
         case Scan scan -> {
           report.incrementCount(
               (scan.query().owner() == null ? "scans: " : "bucket key scans: ") + scan.client());
@@ -188,7 +170,7 @@ public final class RecordingChecker {
         case StreamOpened opened -> streams.addStream(opened);
         case Delivery delivery -> {
           streams.checkDelivery(delivery);
-          linearizability.get(delivery.change().bucket()).addDelivery(delivery);
+          requests.addDelivery(delivery);
         }
         case ProjectedDelivery delivery -> streams.checkDelivery(delivery);
         case StreamFinished finished -> streams.checkEnd(finished);
@@ -203,38 +185,7 @@ public final class RecordingChecker {
         case Header _, ClocksCorrected _, DeclaredLoss _, Failure _, Trailer _, TableEvent _ -> {}
       }
     }
-    linearizability.forEach(LinearizabilityChecker::checkRequests);
-  }
-
-  private void checkWrites() {
-    Map<Integer, List<WriteAttempt>> attempts =
-        selectEvents(events, WriteAttempt.class)
-            .collect(
-                Collectors.groupingBy(
-                    write -> changelog.getBucketOf(write.operations().getFirst().key().owner())));
-    for (int bucket = 0; bucket < changelog.getBucketCount(); bucket++) {
-      BucketLog log = changelog.getBucket(bucket);
-      List<ResolvedWrite> writes =
-          WriteChecker.resolveWrites(log, attempts.getOrDefault(bucket, List.of()), report);
-      log.indexWrites(writes);
-      linearizability.add(new LinearizabilityChecker(log, report));
-      writes.forEach(linearizability.getLast()::addWrite);
-    }
-  }
-
-  private void addLookup(Lookup lookup) {
-    report.incrementCount("lookups: " + lookup.client());
-    int bucket = changelog.getBucketOf(lookup.key().owner());
-    linearizability
-        .get(bucket)
-        .addRead(
-            new LinearizabilityChecker.Read(
-                lookup,
-                lookup.startNanos(),
-                lookup.endNanos(),
-                end ->
-                    Objects.equals(
-                        changelog.getBucket(bucket).findRow(lookup.key(), end), lookup.result())));
+    requests.checkLinearizability();
   }
 
   private void addCommit(ReaderCommit commit) {

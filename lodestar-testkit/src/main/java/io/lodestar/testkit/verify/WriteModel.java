@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class WriteModel {
       Long stock = row == null ? null : row.item().stock();
       Item after =
           switch (operation.kind()) {
-            case UPSERT -> new Item(key, write.writeId(), operation.amount(), null);
+            case UPSERT -> new Item(key, write.writeId(), operation.amount(), operation.note());
             case ADD_STOCK ->
                 new Item(
                     key,
@@ -45,7 +46,12 @@ final class WriteModel {
                     (stock == null ? 0 : stock) + operation.amount(),
                     row == null ? null : row.item().note());
             case SET_NOTE ->
-                new Item(key, write.writeId(), stock, Operation.createNote(write.writeId()));
+                new Item(
+                    key,
+                    write.writeId(),
+                    stock,
+                    Objects.requireNonNullElseGet(
+                        operation.note(), () -> Operation.createNote(write.writeId())));
             case DELETE -> null;
           };
       writtenRows.put(

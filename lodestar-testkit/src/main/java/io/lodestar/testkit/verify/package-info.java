@@ -1,2 +1,2 @@
-/** The offline checks of a recording. */
+/** The checks of what clients sent and received, in the simulator or on real processes. */
 package io.lodestar.testkit.verify;

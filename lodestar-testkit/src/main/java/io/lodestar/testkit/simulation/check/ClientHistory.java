@@ -1,10 +1,20 @@
 package io.lodestar.testkit.simulation.check;
 
+import static io.lodestar.testkit.simulation.check.EventConversions.toChange;
+import static io.lodestar.testkit.simulation.check.EventConversions.toKey;
+import static io.lodestar.testkit.simulation.check.EventConversions.toLookup;
+import static io.lodestar.testkit.simulation.check.EventConversions.toRows;
+
+import io.lodestar.testkit.event.Event.Delivery;
+import io.lodestar.testkit.verify.ChangelogChecker;
+import io.lodestar.testkit.verify.Report;
+import io.lodestar.testkit.verify.Violation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +64,12 @@ public final class ClientHistory {
         streamedChanges
             .computeIfAbsent(change.bucket(), _ -> new TreeMap<>())
             .computeIfAbsent(change.offset(), _ -> new StreamRecord(change, takeTime()));
-    StreamContinuityChecker.checkDelivery(change, expectedOffset, first.change());
+    if (change.offset() != expectedOffset) {
+      throw new PromiseViolation("P3: a reader at offset %d got %s", expectedOffset, change);
+    }
+    if (!change.equals(first.change())) {
+      throw new PromiseViolation("P3: one reader got %s, and another %s", first.change(), change);
+    }
   }
 
   /**
@@ -106,19 +121,45 @@ public final class ClientHistory {
   /** Returns the newest change that streams have delivered for each key. */
   public Map<ItemKey, ItemChange> findLastChanges() {
     Map<ItemKey, ItemChange> lastChanges = new TreeMap<>();
-    new StreamedChangelog(this)
-        .changesByKey.forEach((key, changes) -> lastChanges.put(key, changes.getLast()));
+    listDeliveries().forEach(record -> lastChanges.put(record.change().key(), record.change()));
     return lastChanges;
   }
 
   /** Checks P1 to P6. Streams must have delivered the whole changelog after the last write. */
   public void checkPromises() {
-    var changelog = new StreamedChangelog(this);
-    StreamContinuityChecker.check(changelog);
-    AcknowledgedWriteChecker.check(this, changelog);
-    ExactlyOnceChecker.check(this, changelog);
-    LookupFreshnessChecker.check(this, changelog);
-    LinearizabilityChecker.check(this, changelog);
-    HistoryReplayChecker.check(this, changelog);
+    var report = new Report();
+    int maxBucket =
+        Stream.concat(streamedChanges.keySet().stream(), scans.stream().map(ScanRecord::bucket))
+            .reduce(0, Math::max);
+    ChangelogChecker.checkWrites(
+            maxBucket + 1,
+            listDeliveries().stream().map(record -> toChange(record.change())).toList(),
+            writes.values().stream().map(EventConversions::toAttempt).toList(),
+            report)
+        .ifPresent(this::checkResults);
+    if (!report.getViolations().isEmpty()) {
+      Violation first = report.getViolations().getFirst();
+      throw new PromiseViolation("%s: %s", first.rule(), first.description());
+    }
+  }
+
+  private void checkResults(ChangelogChecker checker) {
+    lookups.forEach(lookup -> checker.addLookup(toLookup(lookup)));
+    listDeliveries()
+        .forEach(
+            record ->
+                checker.addDelivery(new Delivery(0, record.time(), toChange(record.change()))));
+    checker.checkLinearizability();
+    scans.forEach(scan -> checker.checkRows(scan.bucket(), scan.endOffset(), toRows(scan.rows())));
+    for (WriteRecord write : writes.values()) {
+      int bucket = checker.getBucket(toKey(write.getFirstOperation().key()));
+      if (write.outcome() == WriteRecord.Outcome.APPLIED && write.bucket() != bucket) {
+        throw new PromiseViolation("P1: bucket %d does not have %s", write.bucket(), write);
+      }
+    }
+  }
+
+  private List<StreamRecord> listDeliveries() {
+    return streamedChanges.values().stream().flatMap(records -> records.values().stream()).toList();
   }
 }

@@ -1,2 +1,2 @@
-/** What clients sent and received, and one checker for each promise. */
+/** What simulated clients sent and received. The package {@code verify} checks it. */
 package io.lodestar.testkit.simulation.check;

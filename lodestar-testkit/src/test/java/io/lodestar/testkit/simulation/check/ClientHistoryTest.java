@@ -40,35 +40,63 @@ class ClientHistoryTest {
   void rejectsLostWrite() {
     recordWrite(Kind.ADD_STOCK, Outcome.APPLIED, 1);
 
-    assertViolation("P1");
+    assertViolation("LOST_WRITE");
   }
 
   @Test
   void rejectsStaleLookup() {
     lookUp(null);
 
-    assertViolation("P2");
+    assertViolation("LINEARIZABILITY");
   }
 
   @Test
   void rejectsWrongBeforeImage() {
     deliver(1, null, new Item(recordWrite(Kind.ADD_STOCK, Outcome.APPLIED, 1), 1L, null));
 
-    assertViolation("P3");
+    assertViolation("BEFORE_IMAGE");
   }
 
   @Test
   void rejectsHistoryWithoutRow() {
     history.recordScan(new ScanRecord(0, 1, Map.of()));
 
-    assertViolation("P4");
+    assertViolation("SCAN");
+  }
+
+  @Test
+  void rejectsHistoryWithWrongVersion() {
+    history.recordScan(new ScanRecord(0, 1, Map.of(KEY, new VersionedItem(first, 1))));
+
+    assertViolation("SCAN");
+  }
+
+  @Test
+  void rejectsHistoryBeyondTheStream() {
+    history.recordScan(new ScanRecord(0, 2, Map.of(KEY, new VersionedItem(first, 0))));
+
+    assertViolation("SCAN");
+  }
+
+  @Test
+  void rejectsGapInTheStream() {
+    deliver(2, first, null);
+
+    assertViolation("STREAM_ORDER");
+  }
+
+  @Test
+  void rejectsRefusedWriteThatTookEffect() {
+    deliver(1, first, new Item(recordWrite(Kind.ADD_STOCK, Outcome.REFUSED, -1), 2L, null));
+
+    assertViolation("UNEXPLAINED_CHANGE");
   }
 
   @Test
   void rejectsRepeatedWrite() {
     deliver(1, first, new Item(first.writeId(), 2L, null));
 
-    assertViolation("P5");
+    assertViolation("UNEXPLAINED_CHANGE");
   }
 
   @Test
@@ -76,20 +104,20 @@ class ClientHistoryTest {
     deliver(1, first, new Item(recordWrite(Kind.ADD_STOCK, Outcome.UNKNOWN, -1), 2L, null));
     lookUp(new VersionedItem(first, 0));
 
-    assertViolation("P6");
+    assertViolation("LINEARIZABILITY");
   }
 
   @Test
   void rejectsConditionThatFailedOnStaleState() {
     recordWrite(Kind.RESERVE_STOCK, Outcome.NOT_APPLICABLE, -1);
 
-    assertViolation("P6");
+    assertViolation("LINEARIZABILITY");
   }
 
-  private void assertViolation(String promise) {
+  private void assertViolation(String rule) {
     assertThatThrownBy(history::checkPromises)
         .isInstanceOf(PromiseViolation.class)
-        .hasMessageStartingWith(promise);
+        .hasMessageStartingWith(rule);
   }
 
   @CanIgnoreReturnValue
