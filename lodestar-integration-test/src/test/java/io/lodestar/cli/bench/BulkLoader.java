@@ -9,6 +9,7 @@ import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.index.IndexOptions;
 import io.lodestar.storage.index.engine.CacheCoverage;
+import io.lodestar.storage.index.engine.EngineOptions;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLayout;
@@ -54,7 +55,7 @@ final class BulkLoader extends RowIterator {
                 new DiskScheduler(environment, new LocalDisk()),
                 directory,
                 new IndexOptions(8 * filterBudgetBytes).openMemory(),
-                /* usesDirectIo= */ true)) {
+                EngineOptions.DIRECT)) {
       IndexEngine.StoredBucket bucket = engine.recoverBuckets((_, _) -> {}).getFirst();
       encodeRow(0);
       var update =

@@ -326,12 +326,22 @@ public final class Settings {
           config -> Long.MAX_VALUE,
           "A further limit on the index's write buffers, row caches and filters. Each shard gets at least 256KiB.");
 
-  public static final Setting<Boolean> INDEX_DIRECT_IO =
-      define(
+  public static final Setting<Optional<Boolean>> INDEX_DIRECT_IO =
+      defineComputed(
           "index.direct-io",
+          SettingType.BOOLEAN.toOptional(),
+          "true once the files exceed the memory outside the heap, or `index.memory`",
+          config -> Optional.empty(),
+          "Whether reads and writes of index files bypass the page cache.");
+
+  // Turning it off saves about 0.3 µs of CPU time per flushed row, and doubles the files' size and
+  // the bytes written; see journal/index-compression.md.
+  public static final Setting<Boolean> INDEX_COMPRESSION =
+      define(
+          "index.compression",
           SettingType.BOOLEAN,
-          "false",
-          "Whether index files bypass the page cache. Turn it on if the index is many times larger than memory, and then raise the heap.");
+          "true",
+          "Whether index files are compressed. Turn it off only if CPU is scarce and the disk has space and bandwidth to spare.");
 
   public static final Setting<Long> REBUILD_RATE =
       defineComputed(

@@ -22,6 +22,7 @@ import io.lodestar.server.shard.ShardOptions;
 import io.lodestar.storage.index.IndexFactory;
 import io.lodestar.storage.index.IndexOptions;
 import io.lodestar.storage.index.ShardIndex;
+import io.lodestar.storage.index.engine.EngineOptions;
 import io.lodestar.storage.wal.SharedWal;
 import io.lodestar.storage.wal.UnreadableWalException;
 import io.lodestar.storage.wal.Wal;
@@ -80,7 +81,18 @@ final class StorageOpener {
                 node.memory(),
                 node.self().shardCount(),
                 indexBytes,
-                config.get(Settings.INDEX_DIRECT_IO)));
+                new EngineOptions(
+                    computePageCacheBytes(config) / node.self().shardCount(),
+                    config.get(Settings.INDEX_COMPRESSION))));
+  }
+
+  /** Returns the size up to which the node's index files use the page cache. */
+  private static long computePageCacheBytes(ServerConfig config) {
+    long nativeBytes = config.getMachine().memoryBytes() - config.getMachine().heapBytes();
+    return config
+        .get(Settings.INDEX_DIRECT_IO)
+        .map(isDirect -> isDirect ? 0 : Long.MAX_VALUE)
+        .orElse(Math.min(nativeBytes, config.get(Settings.INDEX_MEMORY)));
   }
 
   /** Completes on the control loop. */

@@ -96,10 +96,10 @@ final class AioContext {
     return refusedMask;
   }
 
-  /** Returns the number of events that it took: at least {@code minCount}, unless interrupted. */
-  int takeEvents(int minCount) {
+  /** Returns the number of events that it took. Does not block. */
+  int takeEvents() {
     // With a valid context, only a signal fails the call.
-    return Math.max(0, LinuxCalls.takeEvents(context, minCount, SLOT_COUNT, events.address()));
+    return Math.max(0, LinuxCalls.takeEvents(context, SLOT_COUNT, events.address()));
   }
 
   int getEventSlot(int event) {

@@ -2,7 +2,10 @@ package io.lodestar.storage.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncReader {
   /** Receives the outcome of one read. */
   public interface Callback {
-    /** The data starts at offset 0, and is valid during the call. */
+    /** The data starts at offset 0, and is valid during the call. It must not be changed. */
     void onRead(byte[] data);
 
     /** The read needs a blocking call, which also yields the exception if there is one. */
     void onRefused();
   }
+
+  private record Read(DiskFile file, int length, List<Callback> callbacks) {}
 
   /** The number of reads that may be in progress. */
   public static final int MAX_READ_COUNT = AioContext.SLOT_COUNT;
@@ -26,7 +31,8 @@ public final class AsyncReader {
   private final AioContext context = new AioContext();
   private final Runnable onCompletions;
   private final byte[] data = new byte[AioContext.BUFFER_LENGTH];
-  private final @Nullable Callback[] callbacks = new Callback[MAX_READ_COUNT];
+  private final @Nullable Read[] reads = new Read[MAX_READ_COUNT];
+  private final long[] positions = new long[MAX_READ_COUNT];
   private final long[] pendingNanos = new long[MAX_READ_COUNT];
   private long usedSlotMask;
   private long unsubmittedSlotMask;
@@ -73,21 +79,37 @@ public final class AsyncReader {
   }
 
   /**
-   * Prepares a read, or refuses it at once. {@code file} must stay open until {@link #submitReads},
-   * from which on the kernel holds its own reference.
+   * Prepares a read of an immutable range, joins an pending one that covers it, or refuses it at
+   * once. {@code file} must stay open until {@link #submitReads}, from which on the kernel holds
+   * its own reference.
+   *
+   * @return whether the device gets another read
    */
-  public void addRead(DiskFile file, long position, int length, Callback callback) {
+  @CanIgnoreReturnValue
+  public boolean addRead(DiskFile file, long position, int length, Callback callback) {
+    for (long mask = isClosed ? 0 : usedSlotMask; mask != 0; mask &= mask - 1) {
+      int slot = Long.numberOfTrailingZeros(mask);
+      Read read = positions[slot] == position ? reads[slot] : null;
+      if (read != null && read.file().equals(file) && read.length() >= length) {
+        read.callbacks().add(callback);
+        return false;
+      }
+    }
     int slot = Long.numberOfTrailingZeros(~usedSlotMask);
     if (isClosed
         || slot == MAX_READ_COUNT
         || !context.tryPrepareRead(slot, file, position, length)) {
       callback.onRefused();
-      return;
+      return false;
     }
-    callbacks[slot] = callback;
+    List<Callback> callbacks = new ArrayList<>(1);
+    callbacks.add(callback);
+    reads[slot] = new Read(file, length, callbacks);
+    positions[slot] = position;
     pendingNanos[slot] = 0;
     usedSlotMask |= 1L << slot;
     unsubmittedSlotMask |= 1L << slot;
+    return true;
   }
 
   /** Starts the added reads with one system call and one notification of the device. */
@@ -95,7 +117,7 @@ public final class AsyncReader {
     long refusedMask = isClosed ? 0 : context.submitReads(unsubmittedSlotMask);
     unsubmittedSlotMask = 0;
     for (; refusedMask != 0; refusedMask &= refusedMask - 1) {
-      releaseSlot(Long.numberOfTrailingZeros(refusedMask)).onRefused();
+      releaseSlot(Long.numberOfTrailingZeros(refusedMask)).forEach(Callback::onRefused);
     }
   }
 
@@ -108,14 +130,15 @@ public final class AsyncReader {
   }
 
   private void completeReads() {
-    int eventCount = isClosed ? 0 : context.takeEvents(/* minCount= */ 0);
+    int eventCount = isClosed ? 0 : context.takeEvents();
     for (int event = 0; event < eventCount && !isClosed; event++) {
       boolean hasData = context.tryCopyData(event, data);
-      Callback callback = releaseSlot(context.getEventSlot(event));
-      if (hasData) {
-        callback.onRead(data);
-      } else {
-        callback.onRefused();
+      for (Callback callback : releaseSlot(context.getEventSlot(event))) {
+        if (hasData) {
+          callback.onRead(data);
+        } else {
+          callback.onRefused();
+        }
       }
     }
     if (eventCount > 0) {
@@ -123,10 +146,10 @@ public final class AsyncReader {
     }
   }
 
-  private Callback releaseSlot(int slot) {
-    Callback callback = requireNonNull(callbacks[slot]);
-    callbacks[slot] = null;
+  private List<Callback> releaseSlot(int slot) {
+    Read read = requireNonNull(reads[slot]);
+    reads[slot] = null;
     usedSlotMask &= ~(1L << slot);
-    return callback;
+    return read.callbacks();
   }
 }

@@ -52,16 +52,6 @@ public interface Disk {
     return false;
   }
 
-  /** Returns how many reads one call of {@link #readAll} may have, all of which then overlap. */
-  default int getMaxReadCount() {
-    return 1;
-  }
-
-  /** Performs reads of this disk's files, each of which records its own failure. */
-  default void readAll(List<FileRead> reads) {
-    reads.forEach(FileRead::readSynchronously);
-  }
-
   default byte[] readFile(Path file) throws IOException {
     try (DiskFile input = openFile(file)) {
       byte[] content = new byte[Math.toIntExact(input.getSize())];

@@ -82,8 +82,8 @@ final class LinuxCalls {
     return (int) invokeCall(IO_SUBMIT, context, count, requestPointersAddress, 0, 0);
   }
 
-  /** Waits for {@code minCount} events or a signal, and returns how many events it took. */
-  static int takeEvents(long context, int minCount, int maxCount, long eventsAddress) {
-    return (int) invokeCall(IO_GETEVENTS, context, minCount, maxCount, eventsAddress, 0);
+  /** Returns how many events it took, without waiting for any. */
+  static int takeEvents(long context, int maxCount, long eventsAddress) {
+    return (int) invokeCall(IO_GETEVENTS, context, 0, maxCount, eventsAddress, 0);
   }
 }

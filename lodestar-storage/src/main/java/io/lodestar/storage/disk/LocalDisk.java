@@ -130,20 +130,6 @@ public final class LocalDisk implements Disk {
     return directory.toFile().getUsableSpace();
   }
 
-  @Override
-  public int getMaxReadCount() {
-    return usesDirectIo && BatchReader.isAvailable() ? BatchReader.MAX_READ_COUNT : 1;
-  }
-
-  @Override
-  public void readAll(List<FileRead> reads) {
-    if (usesDirectIo && reads.size() > 1) {
-      BatchReader.readAll(reads);
-    } else {
-      Disk.super.readAll(reads);
-    }
-  }
-
   private DiskFile openChannel(Path file, Set<OpenOption> options) throws IOException {
     return usesDirectIo
         ? new DirectFile(file, options)

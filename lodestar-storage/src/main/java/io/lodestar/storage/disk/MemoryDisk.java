@@ -46,6 +46,7 @@ public final class MemoryDisk implements Disk {
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private final TreeSet<Path> unreadablePaths = new TreeSet<>();
   private FaultInjector faultInjector = FaultInjector.NONE;
+  private long readBytes;
   private long capacityBytes = Long.MAX_VALUE;
 
   /** Incremented by a power loss, which invalidates the open files. */
@@ -108,6 +109,11 @@ public final class MemoryDisk implements Disk {
   /** Returns the sorted paths of all files. */
   public synchronized List<Path> listAllFiles() {
     return List.copyOf(files.keySet());
+  }
+
+  /** Returns the total length of all reads so far. */
+  public synchronized long getReadBytes() {
+    return readBytes;
   }
 
   public synchronized long getUsedBytes() {
@@ -271,6 +277,7 @@ public final class MemoryDisk implements Disk {
               path + " ends before the " + length + " bytes at position " + position);
         }
         inode.read(position, target, offset, length);
+        readBytes += length;
       }
     }
 

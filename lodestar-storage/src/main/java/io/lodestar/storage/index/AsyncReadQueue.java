@@ -21,6 +21,7 @@ final class AsyncReadQueue {
    */
   private static final int BACKLOG_RATIO = 6;
 
+  private final EventLoop loop;
   private final IndexEngine engine;
   private final int initialDepth;
   private final int maxDepth;
@@ -29,7 +30,11 @@ final class AsyncReadQueue {
   private final WaitingReads waiting = new WaitingReads(ArrayDeque::new);
   private int waitingCount;
   private final ArrayDeque<ReadQueue.Request> decided = new ArrayDeque<>();
-  private final @Nullable AsyncReader reader;
+
+  /** Opened for the first read that bypasses the page cache. */
+  private @Nullable AsyncReader reader;
+
+  private boolean isUnsupported;
   private boolean isClosed;
 
   /** {@code blockingReads} receives the requests that cannot run on the loop. */
@@ -45,12 +50,17 @@ final class AsyncReadQueue {
     this.maxDepth = Math.min(maxDepth, AsyncReader.MAX_READ_COUNT);
     this.onDiskUse = onDiskUse;
     this.blockingReads = blockingReads;
-    reader = engine.usesDirectIo() ? AsyncReader.tryOpen(loop, this::advanceReads) : null;
+    this.loop = loop;
   }
 
   /** Returns false, having done nothing, if asynchronous reads are unavailable. */
   boolean trySubmitReads(List<ReadQueue.Request> requests) {
+    if (isUnsupported || isClosed || !engine.usesDirectIo()) {
+      return false;
+    }
+    reader = reader != null ? reader : AsyncReader.tryOpen(loop, this::advanceReads);
     if (reader == null) {
+      isUnsupported = true;
       return false;
     }
     waiting.addAll(requests);

@@ -143,7 +143,7 @@ final class CachedShardIndex implements ShardIndex {
           .forEach((groupId, area) -> getOrCreateBucket(groupId).setStagingArea(area));
     }
     warmer = new CacheWarmer(cache, batch);
-    warmsRecoveredBuckets = engine.getStatistics().diskBytes() <= 2 * memory.getCacheBytes();
+    warmsRecoveredBuckets = engine.getStatistics().rowBytes() <= 2 * memory.getCacheBytes();
   }
 
   @Override
@@ -345,7 +345,7 @@ final class CachedShardIndex implements ShardIndex {
 
   /** Loads the rows of a snapshot that {@code bucket} has installed, if they may fit. */
   void warmCache(CachedBucketIndex bucket) {
-    if (cache.hasSpareCapacity() && bucket.getDiskBytes() < memory.getCacheBytes()) {
+    if (cache.hasSpareCapacity() && bucket.getPartition().getRowBytes() < memory.getCacheBytes()) {
       warmer.addBucket(bucket);
     } else {
       bucket.getOwner().finishLoading(false);

@@ -26,7 +26,7 @@ public final class IndexFactory {
   /**
    * Writes have a longer latency limit, so their reads wait here instead of ahead of a lookup's.
    */
-  private static final int INITIAL_WRITE_BATCH_SIZE = 4;
+  private static final int INITIAL_WRITE_READ_DEPTH = 16;
 
   private static final int SCAN_THREAD_COUNT = 4;
 
@@ -61,8 +61,7 @@ public final class IndexFactory {
   public ShardIndex open(EventLoop loop, Path directory) throws IOException {
     IndexMemory memory = options.openMemory();
     IndexEngine engine =
-        new RunEngine(
-            environment, scheduler, directory.resolve("runs"), memory, options.usesDirectIo());
+        new RunEngine(environment, scheduler, directory.resolve("runs"), memory, options.engine());
     try {
       return new CachedShardIndex(
           loop,
@@ -74,7 +73,7 @@ public final class IndexFactory {
               memory.openReadGate(),
               lookupExecutor,
               MAX_LOOKUP_DEPTH,
-              ReadQueue.MAX_BATCH_SIZE,
+              MAX_LOOKUP_DEPTH,
               () -> scheduler.recordForegroundRequest(IoClass.LOOKUP_READ)),
           new ReadQueue(
               loop,
@@ -82,7 +81,7 @@ public final class IndexFactory {
               memory.openReadGate(),
               writeReadExecutor,
               MAX_WRITE_READ_DEPTH,
-              INITIAL_WRITE_BATCH_SIZE,
+              INITIAL_WRITE_READ_DEPTH,
               () -> scheduler.recordForegroundRequest(IoClass.WRITE_READ)),
           scanExecutor,
           scheduler);

@@ -3,6 +3,7 @@ package io.lodestar.storage.index;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.storage.index.engine.EngineOptions;
 import io.lodestar.storage.index.engine.IndexMemory;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param budget null outside of a node
  * @param memoryBytes a limit on one shard's write buffers, row cache and filters, besides {@code
  *     budget}
- * @param usesDirectIo whether the engine's files bypass the page cache
  */
 public record IndexOptions(
-    @Nullable MemoryBudget budget, int shardCount, long memoryBytes, boolean usesDirectIo) {
+    @Nullable MemoryBudget budget, int shardCount, long memoryBytes, EngineOptions engine) {
   public static final long MIN_MEMORY_BYTES = 256 << 10;
 
   public IndexOptions {
@@ -27,12 +27,12 @@ public record IndexOptions(
   }
 
   /** Configures one shard outside of a node, so that only {@code memoryBytes} limits it. */
-  public IndexOptions(long memoryBytes, boolean usesDirectIo) {
-    this(null, 1, memoryBytes, usesDirectIo);
+  public IndexOptions(long memoryBytes, EngineOptions engine) {
+    this(null, 1, memoryBytes, engine);
   }
 
   public IndexOptions(long memoryBytes) {
-    this(memoryBytes, false);
+    this(memoryBytes, EngineOptions.BUFFERED);
   }
 
   /** Opens the accounts of one shard. */

@@ -4,7 +4,6 @@ import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowLookup;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -15,9 +14,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Overlaps a shard's disk reads. Those that an {@link AsyncReadQueue} cannot run on the loop go to
- * workers: in batches if the engine can, and otherwise on many threads. A worker that finds more
- * reads waiting starts the next worker, so the event loop wakes at most one thread per burst, and
- * fast reads share a thread. Completions return to the loop in batches.
+ * worker threads, one read at a time each. A worker that finds more reads waiting starts the next
+ * worker, so the event loop wakes at most one thread per burst, and fast reads share a thread.
+ * Completions return to the loop in batches.
  */
 final class ReadQueue {
   /** One read. */
@@ -61,27 +60,14 @@ final class ReadQueue {
   /** Bounds a task, so that shards share the threads and the loop handles other events. */
   private static final int MAX_TASK_REQUEST_COUNT = 256;
 
-  static final int MAX_BATCH_SIZE = 16;
-
-  /**
-   * Batches grow once the waiting reads fill this many, as they do on a device with high latency.
-   */
-  private static final int BACKLOG_BATCH_COUNT = 12;
-
-  /** The loop takes completions only between its tasks, so it needs more reads than threads do. */
-  private static final int ASYNC_BATCH_COUNT = 4;
-
   private final EventLoop loop;
   private final IndexEngine engine;
   private final MemoryGate largeReads;
   private final AsyncReadQueue asyncReads;
   private final Executor executor;
-  private final int initialBatchSize;
-  private final int maxBatchSize;
   private final int maxWorkerCount;
   private final WaitingReads waiting = new WaitingReads(ConcurrentLinkedQueue::new);
   private final Queue<Request> completed = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger waitingCount = new AtomicInteger();
   private final AtomicInteger workerCount = new AtomicInteger();
   private final AtomicBoolean isWorkerStarting = new AtomicBoolean();
   private final AtomicBoolean isCompletionScheduled = new AtomicBoolean();
@@ -92,9 +78,9 @@ final class ReadQueue {
   private volatile boolean isClosed;
 
   /**
-   * At most {@code maxDepth} reads are in progress at once. A batch may have {@code
-   * initialBatchSize} reads, and more while many are waiting. {@code onDiskUse} reports the reads
-   * that bypass {@code executor}.
+   * At most {@code maxDepth} reads are in progress at once. The loop starts {@code initialDepth},
+   * and more while many are waiting. {@code onDiskUse} reports the reads that bypass {@code
+   * executor}.
    */
   ReadQueue(
       EventLoop loop,
@@ -102,20 +88,18 @@ final class ReadQueue {
       MemoryGate largeReads,
       Executor executor,
       int maxDepth,
-      int initialBatchSize,
+      int initialDepth,
       Runnable onDiskUse) {
     this.loop = loop;
     this.engine = engine;
     this.largeReads = largeReads;
     this.executor = executor;
-    maxBatchSize = Math.min(engine.getMaxLookupCount(), MAX_BATCH_SIZE);
-    this.initialBatchSize = Math.min(initialBatchSize, maxBatchSize);
-    maxWorkerCount = maxDepth / maxBatchSize;
+    maxWorkerCount = maxDepth;
     asyncReads =
         new AsyncReadQueue(
             loop,
             engine,
-            Math.min(maxDepth, ASYNC_BATCH_COUNT * initialBatchSize),
+            initialDepth,
             maxDepth,
             onDiskUse,
             request -> publishReads(List.of(request)));
@@ -164,7 +148,6 @@ final class ReadQueue {
   }
 
   private void publishReads(List<Request> requests) {
-    waitingCount.addAndGet(requests.size());
     waiting.addAll(requests);
     startWorkerIfNeeded();
   }
@@ -181,39 +164,18 @@ final class ReadQueue {
 
   private void runWorker() {
     isWorkerStarting.set(false);
-    List<Request> requests = new ArrayList<>();
-    List<RowLookup> lookups = new ArrayList<>();
+    Request request;
     for (int count = 0;
-        count < MAX_TASK_REQUEST_COUNT && !waiting.isEmpty();
-        count += requests.size()) {
-      requests.clear();
-      lookups.clear();
-      int batchSize =
-          Math.clamp(waitingCount.get() / BACKLOG_BATCH_COUNT, initialBatchSize, maxBatchSize);
-      for (Request request; requests.size() < batchSize && (request = waiting.poll()) != null; ) {
-        if (request.skipIfExpired()) {
-          waitingCount.decrementAndGet();
-          submitCompletion(request);
-        } else {
-          requests.add(request);
-          lookups.add(request.getLookup());
-        }
+        count < MAX_TASK_REQUEST_COUNT && (request = waiting.poll()) != null;
+        count++) {
+      if (!request.skipIfExpired()) {
+        startWorkerIfNeeded();
+        engine.readRow(request.getLookup());
       }
-      startWorkerIfNeeded();
-      waitingCount.addAndGet(-requests.size());
-      if (!requests.isEmpty()) {
-        engine.readRows(lookups, indexes -> completeRequests(requests, indexes));
-      }
+      submitCompletion(request);
     }
     workerCount.decrementAndGet();
     startWorkerIfNeeded();
-  }
-
-  private void completeRequests(List<Request> requests, IntList indexes) {
-    for (int i = 0; i < indexes.size(); i++) {
-      completed.add(requests.get(indexes.getInt(i)));
-    }
-    scheduleCompletions();
   }
 
   private void scheduleCompletions() {

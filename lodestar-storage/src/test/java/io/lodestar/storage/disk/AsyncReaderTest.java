@@ -68,6 +68,20 @@ final class AsyncReaderTest {
   }
 
   @Test
+  void readJoinsPendingOneThatCoversIt() {
+    runOnLoop(
+            () -> {
+              List<Read> reads =
+                  List.of(addRead(4096, 4096), addRead(4096, 4096), addRead(4096, 9));
+              assertThat(reader.getPendingCount()).isEqualTo(1);
+              Read longerRead = submitRead(4096, 8192);
+              assertThat(reader.getPendingCount()).isEqualTo(2);
+              return List.of(reads.get(0), reads.get(1), reads.get(2), longerRead);
+            })
+        .forEach(this::checkData);
+  }
+
+  @Test
   void ageOfReadsGrowsUntilTheyComplete() {
     for (int round = 0; round < 2; round++) {
       runOnLoop(

@@ -7,9 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -45,29 +43,8 @@ final class DirectFileTest {
         assertThat(actual)
             .isEqualTo(Arrays.copyOfRange(expected, position, position + actual.length));
       }
-      checkBatch(disk, file, expected, random);
       assertThatThrownBy(() -> file.read(expected.length - 1, new byte[2], 0, 2))
           .isInstanceOf(EOFException.class);
-    }
-  }
-
-  private static void checkBatch(
-      Disk disk, DiskFile file, byte[] expected, RandomGenerator random) {
-    List<FileRead> reads = new ArrayList<>();
-    reads.add(new FileRead(file, expected.length - 1, new byte[2], 2));
-    while (reads.size() < disk.getMaxReadCount()) {
-      int length = 1 + random.nextInt(40_000);
-      int position =
-          reads.size() == 1 ? expected.length - length : random.nextInt(expected.length - length);
-      reads.add(new FileRead(file, position, new byte[length], length));
-    }
-    disk.readAll(reads);
-    assertThat(reads.removeFirst().getFailure()).isInstanceOf(EOFException.class);
-    for (FileRead read : reads) {
-      int position = (int) read.position;
-      assertThat(read.getFailure()).isNull();
-      assertThat(read.target)
-          .isEqualTo(Arrays.copyOfRange(expected, position, position + read.length));
     }
   }
 }

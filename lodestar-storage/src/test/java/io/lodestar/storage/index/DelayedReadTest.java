@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.index.ModelBucket.RowKey;
+import io.lodestar.storage.index.engine.EngineOptions;
 import io.lodestar.storage.index.runs.RunEngine;
 import io.lodestar.storage.wal.SteppedEnvironment;
 import java.io.IOException;
@@ -100,15 +101,15 @@ final class DelayedReadTest {
     var memory = new IndexOptions(IndexOptions.MIN_MEMORY_BYTES).openMemory();
     var scheduler = new DiskScheduler(environment, new MemoryDisk());
     var engine =
-        new RunEngine(environment, scheduler, Path.of("/runs"), memory, /* usesDirectIo= */ false);
+        new RunEngine(environment, scheduler, Path.of("/runs"), memory, EngineOptions.BUFFERED);
     var reads =
         new ReadQueue(
             readEnvironment,
             engine,
             memory.openReadGate(),
             readEnvironment.newBlockingExecutor("read", 1),
-            ReadQueue.MAX_BATCH_SIZE,
-            ReadQueue.MAX_BATCH_SIZE,
+            /* maxDepth= */ 16,
+            /* initialDepth= */ 16,
             () -> {});
     Executor executor = environment.newBlockingExecutor("scan", 1);
     return new CachedShardIndex(environment, engine, memory, reads, reads, executor, scheduler);

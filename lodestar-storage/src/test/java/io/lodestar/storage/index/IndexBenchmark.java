@@ -12,6 +12,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.units.Units;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
+import io.lodestar.storage.index.engine.EngineOptions;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -76,7 +77,8 @@ final class IndexBenchmark implements BucketIndex.Listener {
   static void main() throws IOException {
     var options =
         new IndexOptions(
-            Units.parseSize(System.getProperty("memory", "4GiB")), Boolean.getBoolean("direct"));
+            Units.parseSize(System.getProperty("memory", "4GiB")),
+            Boolean.getBoolean("direct") ? EngineOptions.DIRECT : EngineOptions.BUFFERED);
     try (NettyEnvironment environment = NettyEnvironment.forServer(TransportConfig.DEFAULT)) {
       EventLoop loop = environment.newEventLoop("shard");
       long startNanos = System.nanoTime();

@@ -13,8 +13,8 @@ import java.util.random.RandomGenerator;
 final class IndexHarness implements AutoCloseable {
   private final Disk disk;
   private final Path directory;
-  private final IndexOptions options;
   private final RandomGenerator random;
+  private IndexOptions options;
   private SteppedEnvironment environment;
   private ShardIndex index;
 
@@ -33,6 +33,11 @@ final class IndexHarness implements AutoCloseable {
     index =
         new IndexFactory(environment, new DiskScheduler(environment, disk), options)
             .open(environment, directory);
+  }
+
+  /** Takes effect at the next {@link #open}. */
+  void setOptions(IndexOptions newOptions) {
+    options = newOptions;
   }
 
   ShardIndex getIndex() {

@@ -9,6 +9,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.index.ModelBucket.RowKey;
+import io.lodestar.storage.index.engine.EngineOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -117,7 +118,7 @@ class IndexMemoryTest {
   }
 
   private IndexHarness openHarness(MemoryBudget budget) throws IOException {
-    var options = new IndexOptions(budget, 1, Long.MAX_VALUE, /* usesDirectIo= */ false);
+    var options = new IndexOptions(budget, 1, Long.MAX_VALUE, EngineOptions.BUFFERED);
     return new IndexHarness(disk, Path.of("/index"), options, new SplittableRandom(1));
   }
 }

@@ -35,11 +35,23 @@ final class ModelBucket implements BucketIndex.Listener {
     }
   }
 
-  /** A value is generated from its version. */
-  record Row(long version, int length) {
+  /**
+   * A value is generated from its version.
+   *
+   * @param vocabulary if not 0, selects the words of a compressible value
+   */
+  record Row(long version, int length, int vocabulary) {
+    Row(long version, int length) {
+      this(version, length, 0);
+    }
+
     byte[] encodeValue() {
       byte[] value = new byte[length];
-      new SplittableRandom(version).nextBytes(value);
+      var random = new SplittableRandom(version);
+      random.nextBytes(value);
+      for (int i = 0; vocabulary != 0 && i + Long.BYTES <= length; i += random.nextInt(6, 10)) {
+        Bytes.putLong(value, i, HashCommon.murmurHash3(1000L * vocabulary + random.nextInt(100)));
+      }
       return value;
     }
   }
@@ -50,6 +62,9 @@ final class ModelBucket implements BucketIndex.Listener {
   Throwable corruption;
   int pendingReadCount;
   int failedReadCount;
+
+  /** That of the next rows. */
+  int vocabulary;
 
   /** Null unless the test repairs ranges. */
   List<KeyRange> damagedRanges;
@@ -144,7 +159,7 @@ final class ModelBucket implements BucketIndex.Listener {
   }
 
   void putRow(RowKey key, int valueLength) {
-    Row row = new Row(nextVersion++, valueLength);
+    Row row = new Row(nextVersion++, valueLength, vocabulary);
     rows.put(key, row);
     index.put(
         key.encode(), 0, 8, key.hashBucketKey(), row.encodeValue(), 0, valueLength, row.version());

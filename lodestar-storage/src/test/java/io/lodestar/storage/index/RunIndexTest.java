@@ -9,6 +9,7 @@ import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.index.ModelBucket.RowKey;
+import io.lodestar.storage.index.engine.EngineOptions;
 import io.lodestar.storage.wal.SteppedEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +79,10 @@ final class RunIndexTest extends IndexContract {
     var budget = new MemoryBudget(64 << 20);
     var harness =
         new IndexHarness(
-            disk, directory, new IndexOptions(budget, 1, 32 << 20, false), new SplittableRandom(1));
+            disk,
+            directory,
+            new IndexOptions(budget, 1, 32 << 20, EngineOptions.BUFFERED),
+            new SplittableRandom(1));
     ModelBucket bucket = openBuckets(harness, 1).getFirst();
     bucket.putRow(new RowKey(1, 1), 20_000);
 
@@ -159,7 +163,7 @@ final class RunIndexTest extends IndexContract {
   void matchesModelWithDirectIo() throws IOException {
     Assumptions.assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(directory).type()));
     RandomGenerator random = new SplittableRandom(1);
-    IndexOptions options = new IndexOptions(MEMORY_BYTES, true);
+    IndexOptions options = new IndexOptions(MEMORY_BYTES, EngineOptions.DIRECT);
     try (IndexHarness harness = new IndexHarness(new LocalDisk(), directory, options, random)) {
       List<ModelBucket> buckets = openBuckets(harness, 4);
       for (int i = 0; i < 15_000; i++) {

@@ -99,7 +99,8 @@ final class StagedRangesTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void repairOfDamagedTombstonesResurrectsNoRow(long seed) throws IOException {
     openIndex(seed, 16 << 20);
-    putRows(bucket, 10_000);
+    // The tombstones of a quarter of them fill more than 18 blocks.
+    putRows(bucket, 22_000);
     harness.flush();
     List<RowKey> deletedKeys =
         bucket.rows.keySet().stream().filter(key -> key.id() % 4 == 0).toList();

@@ -4,11 +4,9 @@ import io.lodestar.core.bytes.DeduplicatedBytes;
 import io.lodestar.storage.disk.AsyncReader;
 import io.lodestar.storage.disk.PendingCalls;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +20,9 @@ public interface IndexEngine extends AutoCloseable {
 
     /** Returns the size of the stored rows. Does not block. */
     long getDiskBytes();
+
+    /** Returns the size of the stored rows once they are decoded. Does not block. */
+    long getRowBytes();
 
     /** Returns false only if no row has this sort key. Does not block. */
     boolean mayContain(long sortKey);
@@ -75,10 +76,15 @@ public interface IndexEngine extends AutoCloseable {
     double getProgress();
   }
 
-  /** The engine's part of the index statistics. */
+  /**
+   * The engine's part of the index statistics.
+   *
+   * @param rowBytes the sum of {@link Partition#getRowBytes}
+   */
   record Statistics(
       long metadataBytes,
       long diskBytes,
+      long rowBytes,
       long blockReadCount,
       long flushedBytes,
       long mergedBytes) {}
@@ -102,20 +108,14 @@ public interface IndexEngine extends AutoCloseable {
    */
   Commit beginCommit(List<Update> updates, List<Partition> droppedPartitions);
 
-  /** Returns how many lookups one call of {@link #readRows} may have, all of which then overlap. */
-  int getMaxLookupCount();
+  /** Sets the outcome of a lookup, as of the commits that have completed or a later one. Blocks. */
+  void readRow(RowLookup lookup);
 
-  /**
-   * Sets the outcome of each lookup, as of the commits that have completed or a later one. Blocks.
-   * {@code onOutcomes} receives the indexes of lookups as they are decided, on the calling thread.
-   */
-  void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes);
-
-  /** Returns whether the files bypass the page cache, which {@link #startRead} needs. */
+  /** Returns whether the files now bypass the page cache, which {@link #startRead} needs. */
   boolean usesDirectIo();
 
   /**
-   * Like {@link #readRows}, but does not block. {@code onEnd} receives false if the lookup has no
+   * Like {@link #readRow}, but does not block. {@code onEnd} receives false if the lookup has no
    * outcome and needs the blocking call. It may run within this call.
    */
   void startRead(RowLookup lookup, AsyncReader reader, BooleanConsumer onEnd);

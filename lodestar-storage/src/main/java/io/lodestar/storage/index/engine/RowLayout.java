@@ -30,8 +30,17 @@ public final class RowLayout {
 
   /** Returns 32 bits of the bucket key's hash above 32 bits of the whole key's hash. */
   public static long computeSortKey(byte[] key, int keyOffset, int keyLength, long bucketKeyHash) {
-    long keyHash = KEY_HASHER.hashBytesToLong(key, keyOffset, keyLength);
-    return getMinSortKey(bucketKeyHash) | (keyHash & KEY_HASH_MASK);
+    return getMinSortKey(bucketKeyHash) | hashKey(key, keyOffset, keyLength);
+  }
+
+  /** Returns the low half of a key's sort key. */
+  public static long hashKey(byte[] key, int keyOffset, int keyLength) {
+    return KEY_HASHER.hashBytesToLong(key, keyOffset, keyLength) & KEY_HASH_MASK;
+  }
+
+  /** Returns {@code sortKey} with only its high half, which the rows of a bucket key share. */
+  public static long getBucketKeyPart(long sortKey) {
+    return sortKey & ~KEY_HASH_MASK;
   }
 
   /** Returns the lowest sort key that a row with this bucket key can have. */

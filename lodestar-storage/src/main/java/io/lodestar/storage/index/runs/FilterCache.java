@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
 
 /**
  * Keeps filters within their account, by folding or evicting those whose memory saves the fewest
@@ -89,8 +88,8 @@ final class FilterCache {
         : (int) wordCount;
   }
 
-  /** Loads, folds and evicts filters. Blocks. */
-  void rebalance(List<RunPartition> partitions, BiConsumer<RunPartition, Throwable> onCorruption) {
+  /** Folds and evicts filters, and returns the loads that then fit. */
+  List<MetadataLoad> rebalance(List<RunPartition> partitions) {
     List<Plan> plans = new ArrayList<>();
     for (RunPartition partition : partitions) {
       List<Run> runs = partition.getRuns();
@@ -106,11 +105,16 @@ final class FilterCache {
     plans.forEach(plan -> plan.run.shrinkFilter(plan.foldCount));
     // Before the loads, so that the row cache starts to free memory for them.
     memory.reportUsage(plans.stream().mapToLong(Plan::getByteCount).sum());
-    for (Plan plan : plans) {
-      if (plan.foldCount < plan.run.getFilterFoldCount()) {
-        plan.partition.readRun(plan.run, () -> plan.run.loadFilter(plan.foldCount), onCorruption);
-      }
-    }
+    return plans.stream()
+        .filter(plan -> plan.foldCount < plan.run.getFilterFoldCount())
+        .map(
+            plan ->
+                new MetadataLoad(
+                    plan.partition,
+                    plan.run,
+                    plan.run.getFilterBytes(0),
+                    () -> plan.run.loadFilter(plan.foldCount)))
+        .toList();
   }
 
   private void shrinkPlans(List<Plan> plans) {

@@ -6,6 +6,7 @@ import io.lodestar.storage.index.engine.RowIterator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One merge of consecutive runs of a bucket into one run, which advances in bounded steps. */
 final class Merge implements AutoCloseable {
@@ -16,10 +17,23 @@ final class Merge implements AutoCloseable {
   /** Whether the oldest run is an input, so that no tombstone has anything left to hide. */
   private final boolean includesBase;
 
+  private final TableCompressor compressor;
+
+  /** Those with which {@link #rows} encodes its values. */
+  private final @Nullable StoredSymbols symbols;
+
   private boolean isStarted;
 
   /** Claims {@code inputs}, whose merged rows are {@code rows}. */
-  Merge(RunPartition partition, List<Run> inputs, RowIterator rows, boolean includesBase) {
+  Merge(
+      RunPartition partition,
+      List<Run> inputs,
+      RowIterator rows,
+      boolean includesBase,
+      TableCompressor compressor,
+      @Nullable StoredSymbols symbols) {
+    this.compressor = compressor;
+    this.symbols = symbols;
     this.partition = partition;
     this.inputs = inputs;
     this.rows = rows;
@@ -39,7 +53,11 @@ final class Merge implements AutoCloseable {
   boolean runStep(RunWriter writer, FilterCache filters, long stepLength) throws IOException {
     if (!isStarted) {
       isStarted = true;
-      writer.beginRun(getLength(inputs), filters.getFilterWordCount(partition, estimateRowCount()));
+      writer.beginRun(
+          getLength(inputs),
+          filters.getFilterWordCount(partition, estimateRowCount()),
+          compressor,
+          symbols);
     }
     for (long length = 0; length < stepLength; length += rows.getLength()) {
       if (!rows.advance()) {
@@ -48,7 +66,7 @@ final class Merge implements AutoCloseable {
         return true;
       }
       if (!includesBase || !rows.isTombstone()) {
-        writer.addRow(rows);
+        writer.addEncodedRow(rows);
       }
     }
     return false;

@@ -8,7 +8,8 @@ import java.util.List;
  * Chooses consecutive runs of a bucket to merge. The oldest run is the base. Newer runs merge in
  * tiers of similar size, and into the base once they reach a fraction of it, which bounds the space
  * of overwritten rows and the memory of filters. A fully cached bucket is merged only as a last
- * resort, because no lookup reads its runs and flushes supersede them.
+ * resort, because no lookup reads its runs and flushes supersede them. Sizes are those of the
+ * decoded rows, so that compression changes no decision.
  */
 final class MergePolicy {
   private static final int TIER_RUN_COUNT = 8;
@@ -48,19 +49,19 @@ final class MergePolicy {
       idleCount++;
     }
     CacheCoverage coverage = partition.coverage;
-    long dataLength = RunLists.getDataLength(newestFirst);
+    long rowLength = RunLists.getRowLength(newestFirst);
     int depth = RunLists.getDepth(newestFirst);
     if (idleCount == newestFirst.size()
-        && partition.isFullMergeRequested
+        && (partition.isFullMergeRequested || hasLegacyRun(newestFirst))
         && Merge.getLength(newestFirst) <= maxLength) {
       return newestFirst;
     }
     if (idleCount == newestFirst.size() && depth >= 2) {
       boolean hasExcessData =
-          dataLength >= MIN_TIER_LENGTH
+          rowLength >= MIN_TIER_LENGTH
               && (coverage.isPartial()
                   ? hasOutgrownBase(partition.getGroupId(), newestFirst)
-                  : (long) (dataLength / maxAmplification) > coverage.liveLength());
+                  : (long) (rowLength / maxAmplification) > coverage.liveLength());
       // The range run of a repair divides the tiers, and only a merge of all runs removes it.
       boolean hasDividedTiers =
           depth > MAX_CACHED_RUN_COUNT
@@ -71,8 +72,7 @@ final class MergePolicy {
     }
     // Tiny runs cost more in the manifest than in a merge.
     boolean mergesTiers =
-        coverage.isPartial()
-            || depth > Math.min(MAX_CACHED_RUN_COUNT, dataLength / MIN_TIER_LENGTH);
+        coverage.isPartial() || depth > Math.min(MAX_CACHED_RUN_COUNT, rowLength / MIN_TIER_LENGTH);
     List<Run> idleRuns = newestFirst.subList(0, idleCount);
     for (int start = 0; mergesTiers && start + TIER_RUN_COUNT <= idleCount; start++) {
       int end = findTierEnd(idleRuns, start);
@@ -116,11 +116,15 @@ final class MergePolicy {
     if (!partition.coverage.isPartial()) {
       return Math.max(spaceBacklog, (double) depth / MAX_CACHED_RUN_COUNT - 1);
     }
-    long baseLength = Merge.getLength(RunLists.getBase(newestFirst));
+    long baseLength = RunLists.getRowLength(RunLists.getBase(newestFirst));
     double maxNewerLength = Math.max(MIN_TIER_LENGTH, getGrowth(baseLength) * baseLength);
     return Math.max(
         (double) (depth - TIER_RUN_COUNT) / (MAX_CACHED_RUN_COUNT - TIER_RUN_COUNT),
-        (double) (Merge.getLength(newestFirst) - baseLength) / maxNewerLength - 1);
+        (double) (RunLists.getRowLength(newestFirst) - baseLength) / maxNewerLength - 1);
+  }
+
+  private static boolean hasLegacyRun(List<Run> runs) {
+    return runs.stream().anyMatch(run -> run.getDescriptor().isLegacy());
   }
 
   private static double getGrowth(long baseLength) {
@@ -131,23 +135,23 @@ final class MergePolicy {
 
     List<Run> base = RunLists.getBase(newestFirst);
     List<Run> newerRuns = newestFirst.subList(0, newestFirst.size() - base.size());
-    long baseLength = RunLists.getDataLength(base);
+    long baseLength = RunLists.getRowLength(base);
     long baseFileId = base.getLast().getDescriptor().fileId();
 
     // Buckets grow at the same rate. The jitter keeps them from all merging after the same flush.
     double jitter = 0.6 + 0.6 * (HashCommon.murmurHash3(groupId + baseFileId) & 0xff) / 255;
     double growth = jitter * getGrowth(baseLength);
     // Tombstones are short, so the row count is what reveals mass deletion.
-    return RunLists.getDataLength(newerRuns) >= growth * baseLength
+    return RunLists.getRowLength(newerRuns) >= growth * baseLength
         || RunLists.countRows(newerRuns) >= growth * RunLists.countRows(base);
   }
 
   private static int findTierEnd(List<Run> runs, int start) {
-    long maxLength = Math.max(runs.get(start).getDescriptor().dataLength(), MIN_TIER_LENGTH);
+    long maxLength = Math.max(runs.get(start).getDescriptor().getRowLength(), MIN_TIER_LENGTH);
     int end = start;
     while (end < runs.size()
         && runs.get(end).getRange() == null
-        && runs.get(end).getDescriptor().dataLength() <= 2 * maxLength) {
+        && runs.get(end).getDescriptor().getRowLength() <= 2 * maxLength) {
       end++;
     }
     return end;

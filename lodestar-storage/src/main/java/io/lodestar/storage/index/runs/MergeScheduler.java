@@ -37,6 +37,7 @@ final class MergeScheduler {
   private final RunCatalog catalog;
   private final BlockIndexCache blockIndexes;
   private final FilterCache filters;
+  private final TableCompressors compressors;
   private final boolean[] hasJob = new boolean[SIZE_CLASS_LIMITS.length];
   private final AtomicBoolean isPlanningScheduled = new AtomicBoolean();
   private final AtomicLong mergedBytes = new AtomicLong();
@@ -46,8 +47,8 @@ final class MergeScheduler {
 
   private volatile LongConsumer stepListener = _ -> {};
 
-  /** That of the bucket that needs merges most. */
-  private volatile double backlog;
+  /** That of the bucket that needs merges most. Lookups wait for the first planning's loads. */
+  private volatile double backlog = 1;
 
   /** Whether the free space is below twice the size of the runs. Confined to the executor. */
   private boolean isSpaceScarce;
@@ -60,7 +61,9 @@ final class MergeScheduler {
       RunDirectory directory,
       RunCatalog catalog,
       BlockIndexCache blockIndexes,
-      FilterCache filters) {
+      FilterCache filters,
+      TableCompressors compressors) {
+    this.compressors = compressors;
     executor = scheduler.newBackgroundQueue("index-merge", IoClass.MERGE, () -> backlog);
     this.directory = directory;
     this.catalog = catalog;
@@ -102,8 +105,10 @@ final class MergeScheduler {
     if (isClosed) {
       return;
     }
-    blockIndexes.rebalance(catalog.getPartitions(), this::reportCorruption);
-    filters.rebalance(catalog.getPartitions(), this::reportCorruption);
+    List<MetadataLoad> loads = new ArrayList<>(blockIndexes.rebalance(catalog.getPartitions()));
+    loads.addAll(filters.rebalance(catalog.getPartitions()));
+    MetadataLoad.runAll(loads, this::reportCorruption);
+    compressors.removeDroppedTables(catalog.getPartitions());
     // The partitions with the most runs are the ones that slow reads and stall writes.
     List<Map.Entry<RunPartition, List<Run>>> candidates = new ArrayList<>();
     catalog.getPartitions().forEach(each -> candidates.add(Map.entry(each, each.getRuns())));
@@ -147,11 +152,17 @@ final class MergeScheduler {
           || jobLength + length > availableBytes) {
         continue;
       }
+      TableCompressor compressor = compressors.getCompressor(partition.getGroupId());
+      StoredSymbols symbols = compressor.getSymbols();
       RowIterator rows =
           RunLists.tryOpenIterator(
-              runs.subList(0, runs.indexOf(inputs.getFirst())), inputs, KeyRange.ALL);
+              runs.subList(0, runs.indexOf(inputs.getFirst())),
+              inputs,
+              KeyRange.ALL,
+              symbols == null ? null : symbols.getTable());
       if (rows != null) {
-        merges.add(new Merge(partition, inputs, rows, inputs.getLast().equals(runs.getLast())));
+        boolean includesBase = inputs.getLast().equals(runs.getLast());
+        merges.add(new Merge(partition, inputs, rows, includesBase, compressor, symbols));
         if (inputs.size() == runs.size()) {
           partition.isFullMergeRequested = false;
         }
@@ -201,7 +212,7 @@ final class MergeScheduler {
       this.merges = merges;
       boolean bypassesCache =
           merges.stream().noneMatch(merge -> merge.getPartition().coverage.isPartial());
-      writer = new RunWriter(directory, blockIndexes, bypassesCache);
+      writer = new RunWriter(directory, bypassesCache);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.KeyRange;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +14,14 @@ final class Run {
   private final RunDescriptor descriptor;
 
   private final BlockIndex blockIndex;
+
+  // Both are null unless the values are compressed.
+  private final @Nullable SymbolTable symbols;
+  private final @Nullable RunFile symbolFile;
+
+  // The inclusive bounds of the rows' sort keys. Without a row, the first exceeds the second.
+  private final long minSortKey;
+  private final long maxSortKey;
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -36,29 +43,45 @@ final class Run {
       RunDescriptor descriptor,
       long generation,
       BlockIndex blockIndex,
-      @Nullable BloomFilter filter) {
+      @Nullable BloomFilter filter,
+      @Nullable SymbolTable symbols,
+      @Nullable RunFile symbolFile) {
     this.file = file;
     this.generation = generation;
     this.descriptor = descriptor;
     range = descriptor.range();
     this.blockIndex = blockIndex;
     this.filter = filter;
+    this.symbols = symbols;
+    this.symbolFile = symbolFile;
+    KeyRange bounds = blockIndex.getBounds();
+    minSortKey = bounds == null ? Long.MAX_VALUE : bounds.min();
+    maxSortKey = bounds == null ? Long.MIN_VALUE : bounds.max();
     file.addRun(descriptor);
+    if (symbolFile != null) {
+      symbolFile.retain();
+    }
   }
 
-  static Run open(RunFile file, RunDescriptor descriptor, long maxPagesBytes)
+  /** Loads neither the filter nor a page of the block index. */
+  static Run open(
+      RunFile file,
+      RunDescriptor descriptor,
+      @Nullable SymbolTable symbols,
+      @Nullable RunFile symbolFile)
       throws CorruptIndexException {
     long end = descriptor.position() + descriptor.getTotalLength();
     if (file.getLength() < end) {
       throw new CorruptIndexException(
           file + " has " + file.getLength() + " bytes, but a run ends at position " + end);
     }
+    BlockIndex blockIndex =
+        switch (descriptor.layout()) {
+          case RunDescriptor.PagedLayout layout -> PagedBlockIndex.read(file, descriptor, layout);
+          case RunDescriptor.LegacyLayout layout -> LegacyBlockIndex.read(file, descriptor, layout);
+        };
     return new Run(
-        file,
-        descriptor,
-        /* generation= */ 0,
-        BlockIndex.read(file, descriptor, maxPagesBytes),
-        /* filter= */ null);
+        file, descriptor, /* generation= */ 0, blockIndex, /* filter= */ null, symbols, symbolFile);
   }
 
   RunFile getFile() {
@@ -71,6 +94,10 @@ final class Run {
 
   BlockIndex getBlockIndex() {
     return blockIndex;
+  }
+
+  @Nullable SymbolTable getSymbols() {
+    return symbols;
   }
 
   long getGeneration() {
@@ -98,15 +125,24 @@ final class Run {
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
       file.removeRun(descriptor);
+      if (symbolFile != null) {
+        symbolFile.release();
+      }
     }
   }
 
+  /** Returns whether the rows' bounds overlap an inclusive range of sort keys. */
+  boolean overlaps(long min, long max) {
+    return min <= maxSortKey && minSortKey <= max && minSortKey <= maxSortKey;
+  }
+
+  /** The bounds let a load in sort key order prove every key absent without a filter. */
   boolean mayContain(long sortKey, long filterHash) {
-    if (range != null && !range.contains(sortKey)) {
+    if (sortKey < minSortKey || sortKey > maxSortKey) {
       return false;
     }
     BloomFilter current = filter;
-    return current == null ? descriptor.blockCount() > 0 : current.mayContainHash(filterHash);
+    return current == null || current.mayContainHash(filterHash);
   }
 
   int getFilterFoldCount() {
@@ -143,9 +179,6 @@ final class Run {
   }
 
   byte[] readState() throws CorruptIndexException {
-    byte[] section = new byte[descriptor.stateLength() + RunFile.CHECKSUM_LENGTH];
-    file.read(descriptor.getStatePosition(), section, section.length);
-    file.verifySection(descriptor.getStatePosition(), section, 0, descriptor.stateLength());
-    return Arrays.copyOf(section, descriptor.stateLength());
+    return file.readSection(descriptor.getStatePosition(), descriptor.stateLength());
   }
 }

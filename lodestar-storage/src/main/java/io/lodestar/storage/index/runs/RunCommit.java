@@ -18,6 +18,7 @@ final class RunCommit implements IndexEngine.Commit {
   private final List<IndexEngine.Partition> droppedPartitions;
   private final RunWriter writer;
   private final FilterCache filters;
+  private final TableCompressors compressors;
   private final RunCatalog catalog;
   private final LongConsumer onCommitted;
   private final long totalLength;
@@ -31,12 +32,14 @@ final class RunCommit implements IndexEngine.Commit {
       List<IndexEngine.Partition> droppedPartitions,
       RunWriter writer,
       FilterCache filters,
+      TableCompressors compressors,
       RunCatalog catalog,
       LongConsumer onCommitted) {
     this.updates = updates;
     this.droppedPartitions = droppedPartitions;
     this.writer = writer;
     this.filters = filters;
+    this.compressors = compressors;
     this.catalog = catalog;
     this.onCommitted = onCommitted;
     totalLength = updates.stream().mapToLong(IndexEngine.Update::length).sum();
@@ -84,9 +87,13 @@ final class RunCommit implements IndexEngine.Commit {
   }
 
   private RowIterator beginRun(IndexEngine.Update update) throws IOException {
+    var partition = (RunPartition) update.partition();
+    TableCompressor compressor = compressors.getCompressor(partition.getGroupId());
     writer.beginRun(
         update.length() + update.state().getLength(),
-        filters.getFilterWordCount((RunPartition) update.partition(), update.rowCount()));
+        filters.getFilterWordCount(partition, update.rowCount()),
+        compressor,
+        compressor.getSymbols());
     rows = update.rows().get();
     return rows;
   }

@@ -27,23 +27,36 @@ final class RunDirectory {
   private final FileDeleter deleter;
   private final Disk disk;
   private final Path path;
+  private final long pageCacheBytes;
   private final PendingCalls calls;
   private final Map<Long, RunFile> openFiles = new ConcurrentSkipListMap<>();
 
   private long nextFileId = 1;
   private boolean isClosed;
 
-  /** Writes the files that no lookup is expected to read. */
-  private Disk uncachedDisk;
+  /** Null if the file system has no direct I/O. */
+  private @Nullable Disk directDisk;
 
+  private volatile boolean usesDirectIo;
+
+  /** Files bypass the page cache while their total length is at least {@code pageCacheBytes}. */
   RunDirectory(
-      Disk disk, Path path, Executor deletionExecutor, FileDeleter deleter, PendingCalls calls) {
+      Disk disk,
+      Path path,
+      long pageCacheBytes,
+      Executor deletionExecutor,
+      FileDeleter deleter,
+      PendingCalls calls) {
     this.calls = calls;
     this.deleter = deleter;
     this.deletionExecutor = deletionExecutor;
     this.disk = disk;
-    uncachedDisk = disk;
     this.path = path;
+    this.pageCacheBytes = pageCacheBytes;
+  }
+
+  boolean usesDirectIo() {
+    return usesDirectIo;
   }
 
   PendingCalls getCalls() {
@@ -71,7 +84,7 @@ final class RunDirectory {
     if (file == null) {
       try {
         DiskFile diskFile = disk.openFile(getPath(fileId));
-        file = new RunFile(this, fileId, diskFile, diskFile.getSize());
+        file = new RunFile(this, fileId, diskFile, /* isDirect= */ false, diskFile.getSize());
       } catch (NoSuchFileException e) {
         throw new CorruptIndexException(getPath(fileId) + " is missing", e);
       }
@@ -82,33 +95,40 @@ final class RunDirectory {
 
   /** Deletes the files that hold no recovered run. */
   synchronized void endRecovery() throws IOException {
+    directDisk = disk.supportsDirectIo(path) ? disk.withDirectIo() : null;
     for (String name : disk.listDirectory(path)) {
       Matcher matcher = FILE_NAME.matcher(name);
       if (matcher.matches()) {
-        openFile(Long.parseLong(matcher.group(1))).release();
+        RunFile file = openFile(Long.parseLong(matcher.group(1)));
+        openHandles(file);
+        file.release();
       }
     }
-    if (disk.supportsDirectIo(path)) {
-      uncachedDisk = disk.withDirectIo();
-    }
+    updateIoMode();
   }
 
+  /** {@code bypassesCache} is for a file that no lookup is expected to read. */
   synchronized RunFile createFile(boolean bypassesCache) throws IOException {
     checkOpen();
+    updateIoMode();
     long fileId = nextFileId++;
+    Disk writeDisk = directDisk != null && (bypassesCache || usesDirectIo) ? directDisk : disk;
     DiskFile diskFile;
     try (var _ = calls.beginCall()) {
-      diskFile = (bypassesCache ? uncachedDisk : disk).createFile(getPath(fileId));
+      diskFile = writeDisk.createFile(getPath(fileId));
     }
-    RunFile file = new RunFile(this, fileId, diskFile, 0);
+    RunFile file = new RunFile(this, fileId, diskFile, !writeDisk.equals(disk), 0);
     openFiles.put(fileId, file);
     return file;
   }
 
-  /** Lets lookups use the page cache of a complete file that was written past it. */
-  synchronized void reopenFile(RunFile file) throws IOException {
+  /** Lets a complete file be read both through and past the page cache. */
+  synchronized void openHandles(RunFile file) throws IOException {
     checkOpen();
-    calls.runCall(() -> file.addCachedFile(disk.openFile(getPath(file.getId()))));
+    if (directDisk != null) {
+      Disk secondDisk = file.isFirstHandleDirect() ? disk : directDisk;
+      calls.runCall(() -> file.setSecondHandle(secondDisk.openFile(getPath(file.getId()))));
+    }
   }
 
   /** Deletes a file in the background, because a lookup may have held its last reference. */
@@ -119,17 +139,21 @@ final class RunDirectory {
   synchronized void close() {
     isClosed = true;
     for (RunFile file : openFiles.values()) {
-      closeFile(file, file.getUncachedFile());
-      closeFile(file, file.getDiskFile());
+      closeFile(file, file.getSecondHandle());
+      closeFile(file, file.getFirstHandle());
     }
+  }
+
+  private void updateIoMode() {
+    usesDirectIo = directDisk != null && getTotalLength() >= pageCacheBytes;
   }
 
   private synchronized void unlinkFile(RunFile file) {
     if (!isClosed) {
       openFiles.remove(file.getId());
-      closeFile(file, file.getUncachedFile());
+      closeFile(file, file.getSecondHandle());
       try (var _ = calls.beginCall()) {
-        deleter.deleteFile(getPath(file.getId()), file.getDiskFile());
+        deleter.deleteFile(getPath(file.getId()), file.getFirstHandle());
       } catch (IOException e) {
         LOG.warn("Cannot delete {}; the next start deletes it", file, e);
       }

@@ -10,21 +10,21 @@ import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.PendingCalls;
 import io.lodestar.storage.index.engine.CorruptIndexException;
+import io.lodestar.storage.index.engine.EngineOptions;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.RowLookup;
 import io.lodestar.storage.index.engine.StagingArea;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,12 +46,11 @@ public final class RunEngine implements IndexEngine {
   private static final double HALVING_RUN_COUNT = 4;
 
   private final Disk disk;
-  private final Disk runDisk;
   private final Path path;
   private final RunDirectory directory;
   private final RunCatalog catalog;
-  private final BlockIndexCache blockIndexes;
   private final FilterCache filters;
+  private final TableCompressors compressors;
   private final MergeScheduler merges;
   private final RunStagingArea.Context stagingContext;
   private final Map<Long, StagingArea> recoveredStagingAreas = new TreeMap<>();
@@ -64,19 +63,21 @@ public final class RunEngine implements IndexEngine {
       DiskScheduler scheduler,
       Path path,
       IndexMemory memory,
-      boolean usesDirectIo) {
+      EngineOptions options) {
     disk = scheduler.getDisk();
-    runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
     Executor deletionExecutor = environment.newBackgroundExecutor("index-delete", 1);
-    directory = new RunDirectory(runDisk, path, deletionExecutor, scheduler.getDeleter(), calls);
+    directory =
+        new RunDirectory(
+            disk, path, options.pageCacheBytes(), deletionExecutor, scheduler.getDeleter(), calls);
     catalog = new RunCatalog(environment, disk, path, calls);
-    blockIndexes = new BlockIndexCache(memory.getBlockIndexes());
+    compressors = new TableCompressors(options.compressesValues());
+    var blockIndexes = new BlockIndexCache(memory.getBlockIndexes());
     filters = new FilterCache(memory.getFilters());
-    merges = new MergeScheduler(scheduler, directory, catalog, blockIndexes, filters);
+    merges = new MergeScheduler(scheduler, directory, catalog, blockIndexes, filters, compressors);
     stagingContext =
         new RunStagingArea.Context(
-            directory, catalog, blockIndexes, filters, deletionExecutor, merges::schedulePlanning);
+            directory, catalog, compressors, filters, deletionExecutor, merges::schedulePlanning);
   }
 
   @Override
@@ -94,9 +95,11 @@ public final class RunEngine implements IndexEngine {
     }
     List<StoredBucket> buckets = new ArrayList<>();
     List<RunPartition> partitions = new ArrayList<>();
+    Map<Long, StoredSymbols> symbolsByFileId = new HashMap<>();
     for (Map.Entry<RunManifest.PartitionId, List<RunDescriptor>> entry : manifest.entrySet()) {
       try {
-        partitions.add(recoverPartition(entry.getKey(), entry.getValue(), buckets));
+        partitions.add(
+            recoverPartition(entry.getKey(), entry.getValue(), symbolsByFileId, buckets));
       } catch (CorruptIndexException e) {
         LOG.error(
             "Discarding the {} of bucket {}: {}",
@@ -140,8 +143,9 @@ public final class RunEngine implements IndexEngine {
     return new RunCommit(
         updates,
         droppedPartitions,
-        new RunWriter(directory, blockIndexes, bypassesCache),
+        new RunWriter(directory, bypassesCache),
         filters,
+        compressors,
         catalog,
         writtenLength -> {
           flushedBytes.add(writtenLength);
@@ -150,23 +154,18 @@ public final class RunEngine implements IndexEngine {
   }
 
   @Override
-  public int getMaxLookupCount() {
-    return runDisk.getMaxReadCount();
-  }
-
-  @Override
-  public void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
-    blockReadCount.add(RunSearch.searchAll(runDisk, calls, lookups, onOutcomes));
+  public void readRow(RowLookup lookup) {
+    new RunSearch(lookup, blockReadCount).runBlocking();
   }
 
   @Override
   public boolean usesDirectIo() {
-    return !runDisk.equals(disk);
+    return directory.usesDirectIo();
   }
 
   @Override
   public void startRead(RowLookup lookup, AsyncReader reader, BooleanConsumer onEnd) {
-    RunSearch.startSearch(lookup, reader, blockReadCount, onEnd);
+    new RunSearch(lookup, blockReadCount).start(reader, onEnd);
   }
 
   @Override
@@ -196,13 +195,12 @@ public final class RunEngine implements IndexEngine {
 
   @Override
   public Statistics getStatistics() {
-    long metadataBytes = 0;
-    for (RunPartition partition : catalog.getPartitions()) {
-      metadataBytes += partition.getRuns().stream().mapToLong(Run::getMemoryBytes).sum();
-    }
+    List<Run> runs =
+        catalog.getPartitions().stream().flatMap(each -> each.getRuns().stream()).toList();
     return new Statistics(
-        metadataBytes,
+        runs.stream().mapToLong(Run::getMemoryBytes).sum() + BlockIndexCache.countSymbolBytes(runs),
         directory.getTotalLength(),
+        RunLists.getRowLength(runs),
         blockReadCount.sum(),
         flushedBytes.sum(),
         merges.getMergedBytes());
@@ -220,14 +218,35 @@ public final class RunEngine implements IndexEngine {
     directory.close();
   }
 
+  private Run openRun(
+      long groupId, RunDescriptor descriptor, Map<Long, StoredSymbols> symbolsByFileId)
+      throws IOException {
+    RunFile file = directory.openFile(descriptor.fileId());
+    long symbolFileId = descriptor.getSymbolFileId();
+    if (symbolFileId == 0) {
+      return Run.open(file, descriptor, /* symbols= */ null, /* symbolFile= */ null);
+    }
+    RunFile symbolFile = directory.openFile(symbolFileId);
+    StoredSymbols symbols = symbolsByFileId.get(symbolFileId);
+    if (symbols == null) {
+      symbols = StoredSymbols.read(symbolFile);
+      symbolsByFileId.put(symbolFileId, symbols);
+      compressors.adoptSymbols(groupId, symbolFileId, symbols);
+    }
+    return Run.open(file, descriptor, symbols.getTable(), symbolFile);
+  }
+
   /** Opens a partition, and adds it to the staging areas or to {@code buckets}. */
   private RunPartition recoverPartition(
-      RunManifest.PartitionId id, List<RunDescriptor> descriptors, List<StoredBucket> buckets)
+      RunManifest.PartitionId id,
+      List<RunDescriptor> descriptors,
+      Map<Long, StoredSymbols> symbolsByFileId,
+      List<StoredBucket> buckets)
       throws IOException {
     List<Run> runs = new ArrayList<>();
     try {
       for (RunDescriptor descriptor : descriptors) {
-        runs.add(blockIndexes.openRun(directory.openFile(descriptor.fileId()), descriptor));
+        runs.add(openRun(id.groupId(), descriptor, symbolsByFileId));
       }
       RunPartition partition = new RunPartition(id.groupId(), id.isStaged());
       partition.setRuns(runs);

@@ -6,12 +6,17 @@ import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A file with one large run or many small ones. It is deleted when its last reference goes. */
+/**
+ * A file with one large run, many small ones or a symbol table. It is deleted when its last
+ * reference goes.
+ */
 final class RunFile {
   static final int CHECKSUM_LENGTH = Integer.BYTES;
 
@@ -23,15 +28,19 @@ final class RunFile {
   /** The total length of the runs that still exist. */
   private final AtomicLong liveLength = new AtomicLong();
 
-  private volatile DiskFile file;
+  /** The handle through which the file was written or recovered. */
+  private final DiskFile file;
 
-  /** If the file was written past the page cache, its bulk reads bypass that too. */
-  private volatile @Nullable DiskFile uncachedFile;
+  private final boolean isDirect;
+
+  /** The handle that has the opposite of {@link #isDirect}, once the file is complete. */
+  private volatile @Nullable DiskFile secondHandle;
 
   private volatile long length;
 
   /** The caller holds the first reference. */
-  RunFile(RunDirectory directory, long id, DiskFile file, long length) {
+  RunFile(RunDirectory directory, long id, DiskFile file, boolean isDirect, long length) {
+    this.isDirect = isDirect;
     this.directory = directory;
     this.id = id;
     this.file = file;
@@ -50,22 +59,39 @@ final class RunFile {
     return liveLength.get();
   }
 
+  /** Returns the handle for the reads of lookups. */
   DiskFile getDiskFile() {
+    return getHandle(directory.usesDirectIo());
+  }
+
+  DiskFile getFirstHandle() {
     return file;
   }
 
-  @Nullable DiskFile getUncachedFile() {
-    return uncachedFile;
+  boolean isFirstHandleDirect() {
+    return isDirect;
   }
 
-  /** Makes short reads use {@code cachedFile} instead of the file that was written. */
-  void addCachedFile(DiskFile cachedFile) {
-    uncachedFile = file;
-    file = cachedFile;
+  @Nullable DiskFile getSecondHandle() {
+    return secondHandle;
+  }
+
+  void setSecondHandle(DiskFile handle) {
+    secondHandle = handle;
+  }
+
+  /** Adds a reference. The caller holds another one. */
+  void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  /** Adds a reference, unless the file is already deleted. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
   void addRun(RunDescriptor run) {
-    referenceCount.incrementAndGet();
+    retain();
     liveLength.addAndGet(run.getTotalLength());
   }
 
@@ -95,13 +121,22 @@ final class RunFile {
   }
 
   void read(long position, byte[] target, int count) throws CorruptIndexException {
-    DiskFile bulkFile = count >= DiskScheduler.REQUEST_LENGTH / 2 ? uncachedFile : null;
+    // A file that was written past the page cache does not enter it for a merge or a copy.
+    boolean isBulkRead = isDirect && count >= DiskScheduler.REQUEST_LENGTH / 2;
     try (var _ = directory.getCalls().beginCall()) {
-      (bulkFile != null ? bulkFile : file).read(position, target, 0, count);
+      getHandle(isBulkRead || directory.usesDirectIo()).read(position, target, 0, count);
     } catch (IOException e) {
       throw new CorruptIndexException(
           "cannot read " + count + " bytes at position " + position + " of " + this, e);
     }
+  }
+
+  /** Reads and verifies a section of {@code count} bytes. */
+  byte[] readSection(long position, int count) throws CorruptIndexException {
+    byte[] section = new byte[count + CHECKSUM_LENGTH];
+    read(position, section, section.length);
+    verifySection(position, section, 0, count);
+    return Arrays.copyOf(section, count);
   }
 
   /** Verifies the section that was read from {@code position}, and is followed by its checksum. */
@@ -121,6 +156,10 @@ final class RunFile {
     if (finishChecksum(checksum, position) != expected) {
       throw new CorruptIndexException("checksum mismatch at position " + position + " of " + this);
     }
+  }
+
+  private DiskFile getHandle(boolean prefersDirectIo) {
+    return prefersDirectIo == isDirect ? file : Objects.requireNonNullElse(secondHandle, file);
   }
 
   @Override

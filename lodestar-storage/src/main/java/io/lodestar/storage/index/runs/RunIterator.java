@@ -2,9 +2,11 @@ package io.lodestar.storage.index.runs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.RowIterator;
+import io.lodestar.storage.index.engine.RowLayout;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range of a run sequentially, and verifies each block before it yields a row of it. */
@@ -14,6 +16,9 @@ final class RunIterator extends RowIterator {
   private final Run run;
   private final long minSortKey;
   private final long maxSortKey;
+  private final @Nullable SymbolTable outputSymbols;
+  private final BlockDecoder decoder = new BlockDecoder();
+  private final ByteWriter row = new ByteWriter(0);
 
   private int nextPage;
   private @Nullable BlockPage page;
@@ -26,29 +31,37 @@ final class RunIterator extends RowIterator {
   private long bufferPosition;
   private int bufferedEndBlock;
   private int nextBlock;
-  private int rowOffset;
-  private int blockEndOffset;
 
-  /** The caller retains {@code run}. */
-  RunIterator(Run run, long minSortKey, long maxSortKey) {
+  /**
+   * The caller retains {@code run}.
+   *
+   * @param outputSymbols if not null, the values stay or are encoded with it, for a merge
+   */
+  RunIterator(Run run, long minSortKey, long maxSortKey, @Nullable SymbolTable outputSymbols) {
     this.run = run;
     this.minSortKey = minSortKey;
     this.maxSortKey = maxSortKey;
-    nextPage = run.getBlockIndex().findPage(minSortKey);
+    this.outputSymbols = outputSymbols;
+    BlockIndex index = run.getBlockIndex();
+    nextPage =
+        run.overlaps(minSortKey, maxSortKey) ? index.findPage(minSortKey) : Integer.MAX_VALUE;
   }
 
   @Override
   public boolean advance() throws CorruptIndexException {
-    while (rowOffset < blockEndOffset || enterNextBlock()) {
-      setRow(buffer, rowOffset);
-      rowOffset += getLength();
-      long sortKey = getSortKey();
-      if (sortKey >= minSortKey) {
-        return sortKey <= maxSortKey;
+    while (findNextRow()) {
+      if (decoder.getBucketKeyPart() >= RowLayout.getBucketKeyPart(minSortKey)) {
+        decoder.copyRow(outputSymbols, row);
+        setRow(row.getArray(), 0);
+        if (getSortKey() >= minSortKey) {
+          return getSortKey() <= maxSortKey;
+        }
       }
     }
     // A job keeps its finished merges until all are committed.
     buffer = new byte[0];
+    decoder.clear();
+    row.clearAndTrim(0);
     releaseRow();
     return false;
   }
@@ -57,24 +70,28 @@ final class RunIterator extends RowIterator {
     return minSortKey;
   }
 
-  private boolean enterNextBlock() throws CorruptIndexException {
-    if (nextBlock >= endBlock && !enterNextPage()) {
-      return false;
+  private boolean findNextRow() throws CorruptIndexException {
+    while (!decoder.advance()) {
+      if (nextBlock >= endBlock && !enterNextPage()) {
+        return false;
+      }
+      decodeNextBlock(requireNonNull(page));
     }
-    BlockPage blocks = requireNonNull(page);
+    return true;
+  }
+
+  private void decodeNextBlock(BlockPage blocks) throws CorruptIndexException {
     if (nextBlock >= bufferedEndBlock) {
       fillBuffer(blocks);
     }
     long position = blocks.getBlockStart(nextBlock);
-    int length = (int) (blocks.getBlockEnd(nextBlock++) - position) - RunFile.CHECKSUM_LENGTH;
-    rowOffset = (int) (position - bufferPosition);
-    blockEndOffset = rowOffset + length;
+    int length = (int) (blocks.getBlockEnd(nextBlock) - position);
     try {
-      run.getFile().verifySection(position, buffer, rowOffset, length);
+      decoder.addBlock(run.getFile(), position, buffer, (int) (position - bufferPosition), length);
     } catch (CorruptIndexException e) {
-      throw confineFailure(e, nextBlock - 1, nextBlock - 1);
+      throw confineFailure(e, nextBlock, nextBlock);
     }
-    return true;
+    nextBlock++;
   }
 
   private boolean enterNextPage() throws CorruptIndexException {
@@ -84,11 +101,12 @@ final class RunIterator extends RowIterator {
     }
     page = index.loadPage(nextPage);
     pageNumber = nextPage;
-    boolean isLast = maxSortKey <= index.getLastSortKey(nextPage);
-    nextBlock = page.findFirstBlock(minSortKey);
+    BlockPage.Blocks blocks = page.findBlocks(minSortKey, maxSortKey);
+    nextBlock = blocks.first();
     bufferedEndBlock = nextBlock;
-    endBlock = isLast ? page.findLastBlock(maxSortKey) + 1 : page.getBlockCount();
-    nextPage = isLast ? index.getPageCount() : nextPage + 1;
+    endBlock = blocks.last() + 1;
+    nextPage = maxSortKey <= index.getLastSortKey(nextPage) ? index.getPageCount() : nextPage + 1;
+    decoder.reset(run);
     return true;
   }
 
@@ -112,8 +130,8 @@ final class RunIterator extends RowIterator {
 
   private CorruptIndexException confineFailure(
       CorruptIndexException failure, int firstBlock, int lastBlock) {
+    var blocks = new BlockPage.Blocks(firstBlock, lastBlock);
     return new CorruptIndexException(
-        failure,
-        run.getBlockIndex().getKeyRange(pageNumber, requireNonNull(page), firstBlock, lastBlock));
+        failure, run.getBlockIndex().getKeyRange(pageNumber, requireNonNull(page), blocks));
   }
 }

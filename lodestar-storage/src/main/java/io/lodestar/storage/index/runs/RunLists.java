@@ -41,8 +41,9 @@ final class RunLists {
     return runs.stream().mapToLong(run -> run.getDescriptor().rowCount()).sum();
   }
 
-  static long getDataLength(List<Run> runs) {
-    return runs.stream().mapToLong(run -> run.getDescriptor().dataLength()).sum();
+  /** Returns the length of the decoded rows. */
+  static long getRowLength(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.getDescriptor().getRowLength()).sum();
   }
 
   static List<KeyRange> listRanges(List<Run> runs) {
@@ -54,9 +55,10 @@ final class RunLists {
    * deleted. It reads no hidden block, since that may be damaged.
    *
    * @param newerRuns the bucket's runs before {@code runs}
+   * @param outputSymbols see {@link RunIterator#RunIterator}
    */
   static @Nullable RowIterator tryOpenIterator(
-      List<Run> newerRuns, List<Run> runs, KeyRange bounds) {
+      List<Run> newerRuns, List<Run> runs, KeyRange bounds, @Nullable SymbolTable outputSymbols) {
     for (int i = 0; i < runs.size(); i++) {
       if (!runs.get(i).tryRetain()) {
         runs.subList(0, i).forEach(Run::release);
@@ -77,7 +79,7 @@ final class RunLists {
                 /* max= */ Math.min(range.max(), bounds.max()));
         for (KeyRange part :
             hiddenRanges.isEmpty() ? List.of(overlap) : overlap.subtractAll(hiddenRanges)) {
-          parts.add(new RunIterator(run, part.min(), part.max()));
+          parts.add(new RunIterator(run, part.min(), part.max(), outputSymbols));
         }
         if (run.getRange() != null) {
           hiddenRanges.add(range);

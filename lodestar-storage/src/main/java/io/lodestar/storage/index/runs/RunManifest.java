@@ -17,8 +17,8 @@ final class RunManifest {
   /** "LIDX" in little-endian order. */
   private static final int MAGIC = 0x5844494c;
 
-  /** Also the version of the run files. */
-  private static final int FORMAT_VERSION = 3;
+  /** Also the version of new run files. A manifest may name runs of earlier versions. */
+  private static final int FORMAT_VERSION = 4;
 
   /** A bucket has at most one partition that serves reads, and one staging area. */
   record PartitionId(long groupId, boolean isStaged) {}

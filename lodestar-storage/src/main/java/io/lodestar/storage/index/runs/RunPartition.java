@@ -1,21 +1,14 @@
 package io.lodestar.storage.index.runs;
 
 import io.lodestar.storage.index.engine.CacheCoverage;
-import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.MergingIterator;
 import io.lodestar.storage.index.engine.RowIterator;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** The runs of one bucket. Readers use them without a lock. */
 final class RunPartition implements IndexEngine.Partition {
-
-  /** Reads part of a run. */
-  interface RunRead {
-    void run() throws CorruptIndexException;
-  }
 
   private final long groupId;
   private final boolean isStaged;
@@ -57,22 +50,14 @@ final class RunPartition implements IndexEngine.Partition {
     runs = List.copyOf(newestFirst);
   }
 
-  /** Runs {@code read} unless {@code run} is deleted or corrupt. Confined to the merge executor. */
-  void readRun(Run run, RunRead read, BiConsumer<RunPartition, Throwable> onCorruption) {
-    if (!isCorrupt && run.tryRetain()) {
-      try {
-        read.run();
-      } catch (CorruptIndexException e) {
-        onCorruption.accept(this, e);
-      } finally {
-        run.release();
-      }
-    }
-  }
-
   @Override
   public long getDiskBytes() {
     return Merge.getLength(runs);
+  }
+
+  @Override
+  public long getRowBytes() {
+    return RunLists.getRowLength(runs);
   }
 
   @Override
@@ -101,8 +86,10 @@ final class RunPartition implements IndexEngine.Partition {
     int maxLength = 0;
     List<Run> currentRuns = runs;
     for (int i = 0; i < currentRuns.size(); i++) {
+      Run run = currentRuns.get(i);
       maxLength =
-          Math.max(maxLength, currentRuns.get(i).getBlockIndex().getLargeBlockLength(sortKey));
+          Math.max(
+              maxLength, run.getBlockIndex().getLargeBlockLength(sortKey, run.getDescriptor()));
     }
     return maxLength;
   }
@@ -114,7 +101,8 @@ final class RunPartition implements IndexEngine.Partition {
     }
     while (true) {
       RowIterator iterator =
-          RunLists.tryOpenIterator(List.of(), runs, new KeyRange(minSortKey, maxSortKey));
+          RunLists.tryOpenIterator(
+              List.of(), runs, new KeyRange(minSortKey, maxSortKey), /* outputSymbols= */ null);
       if (iterator != null) {
         return iterator;
       }

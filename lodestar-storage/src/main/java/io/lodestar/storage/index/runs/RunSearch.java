@@ -3,264 +3,215 @@ package io.lodestar.storage.index.runs;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.disk.AsyncReader;
-import io.lodestar.storage.disk.Disk;
-import io.lodestar.storage.disk.FileRead;
-import io.lodestar.storage.disk.PendingCalls;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
-import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.storage.index.engine.RowLookup;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One lookup's walk through the runs of its bucket, newest first, one block read at a time. */
+/**
+ * One lookup's walk through the runs of its bucket, newest first. Each run that may have the key
+ * takes one read, and another one before that if its page of the block index is not in memory.
+ */
 final class RunSearch {
-  private static final int BUFFER_LENGTH = 17 << 10;
+  private static final int MAX_IDLE_CAPACITY = 64 << 10;
 
-  private static final byte[] NO_BUFFER = new byte[0];
+  private record Workspace(BlockDecoder decoder, ByteWriter blocks, ByteWriter row) {}
 
-  /** Block buffers, in as many sets as batches were ever searched at once. */
-  private static final Deque<List<byte[]>> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
+  private static final ThreadLocal<Workspace> WORKSPACE =
+      ThreadLocal.withInitial(
+          () -> new Workspace(new BlockDecoder(), new ByteWriter(0), new ByteWriter(0)));
 
-  private final int index;
   private final RowLookup lookup;
   private final RunPartition partition;
+  private final LongAdder readCount;
+  private final long sortKey;
   private final long filterHash;
-  private final byte[] sharedBuffer;
   private List<Run> runs;
-  private int runIndex;
+  private int nextRunIndex;
 
-  /** Not null while the search has retained the current run. */
-  private @Nullable BlockPage page;
+  /** The run that the search has retained. */
+  private @Nullable Run run;
 
   private int pageNumber;
-  private int block;
-  private int lastBlock;
-  private long blockStart;
-  private int blockLength;
-  private int readCount;
-  private byte[] buffer;
-  private boolean mayBlock = true;
-  private boolean needsBlockingRead;
 
-  private RunSearch(int index, RowLookup lookup, byte[] sharedBuffer) {
+  // Both are null until the run's page of the block index is known.
+  private @Nullable BlockPage page;
+  private BlockPage.@Nullable Blocks blocks;
+
+  private long readPosition;
+  private int readLength;
+
+  RunSearch(RowLookup lookup, LongAdder readCount) {
     checkState(
         lookup.getRow() == null, "the lookup of sortKey=%s already has a row", lookup.getSortKey());
-    this.index = index;
     this.lookup = lookup;
-    this.sharedBuffer = sharedBuffer;
-    buffer = sharedBuffer;
+    this.readCount = readCount;
     partition = (RunPartition) lookup.getPartition();
     runs = partition.getRuns();
-    filterHash = BloomFilter.hashSortKey(lookup.getSortKey());
+    sortKey = lookup.getSortKey();
+    filterHash = BloomFilter.hashSortKey(sortKey);
   }
 
-  /** Completes {@code lookups}, overlapping their reads, and returns the number of reads. */
-  static int searchAll(
-      Disk disk, PendingCalls calls, List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
-    List<byte[]> buffers = Objects.requireNonNullElseGet(IDLE_BUFFERS.pollFirst(), ArrayList::new);
-    List<RunSearch> searches = new ArrayList<>(lookups.size());
-    for (int i = 0; i < lookups.size(); i++) {
-      if (i == buffers.size()) {
-        buffers.add(new byte[BUFFER_LENGTH]);
-      }
-      searches.add(new RunSearch(i, lookups.get(i), buffers.get(i)));
-    }
-    List<RunSearch> allSearches = List.copyOf(searches);
-    while (!searches.isEmpty()) {
-      IntList decidedIndexes = new IntArrayList(searches.size());
-      List<RunSearch> reading = new ArrayList<>(searches.size());
-      List<FileRead> reads = new ArrayList<>(searches.size());
-      for (RunSearch search : searches) {
-        FileRead read = search.planRead();
-        if (read != null) {
-          reading.add(search);
-          reads.add(read);
-        } else {
-          decidedIndexes.add(search.index);
+  /** See {@link IndexEngine#readRow}. */
+  void runBlocking() {
+    ByteWriter buffer = WORKSPACE.get().blocks();
+    try {
+      while (lookup.getRow() == null && enterNextRun()) {
+        Run current = requireNonNull(run);
+        if (page == null) {
+          boolean isLegacy = current.getDescriptor().isLegacy();
+          readCount.add(isLegacy ? LegacyBlockIndex.READS_PER_PAGE : 1);
+          findBlocks(current.getBlockIndex().loadPage(pageNumber));
         }
+        readCount.increment();
+        buffer.clear();
+        buffer.reserve(readLength);
+        current.getFile().read(readPosition, buffer.getArray(), readLength);
+        searchBlocks(buffer.getArray());
       }
-      try (var _ = calls.beginCall()) {
-        disk.readAll(reads);
-      }
-
-      searches.clear();
-      for (int i = 0; i < reads.size(); i++) {
-        RunSearch search = reading.get(i);
-        if (search.finishRead(reads.get(i).getFailure())) {
-          decidedIndexes.add(search.index);
-        } else {
-          searches.add(search);
-        }
-      }
-      // These do not wait for the further reads that a false positive costs another lookup.
-      if (!decidedIndexes.isEmpty()) {
-        onOutcomes.accept(decidedIndexes);
-      }
+    } catch (CorruptIndexException e) {
+      fail(e);
     }
-    IDLE_BUFFERS.addFirst(buffers);
-    int readCount = 0;
-    for (RunSearch search : allSearches) {
-      readCount += search.readCount;
-    }
-    return readCount;
+    buffer.clearAndTrim(MAX_IDLE_CAPACITY);
   }
 
   /** See {@link IndexEngine#startRead}. */
-  static void startSearch(
-      RowLookup lookup, AsyncReader reader, LongAdder readCount, BooleanConsumer onEnd) {
-    var search = new RunSearch(0, lookup, NO_BUFFER);
-    search.mayBlock = false;
-    search.readNextBlock(reader, readCount, onEnd);
+  void start(AsyncReader reader, BooleanConsumer onEnd) {
+    new AsyncSteps(reader, onEnd).searchNextRun();
   }
 
-  private void readNextBlock(AsyncReader reader, LongAdder totalReadCount, BooleanConsumer onEnd) {
-    if (!findNextBlock()) {
-      onEnd.accept(!needsBlockingRead);
-      return;
+  private final class AsyncSteps implements AsyncReader.Callback {
+    private final AsyncReader reader;
+    private final BooleanConsumer onEnd;
+
+    AsyncSteps(AsyncReader reader, BooleanConsumer onEnd) {
+      this.reader = reader;
+      this.onEnd = onEnd;
     }
-    totalReadCount.increment();
-    reader.addRead(
-        runs.get(runIndex).getFile().getDiskFile(),
-        blockStart,
-        blockLength + RunFile.CHECKSUM_LENGTH,
-        new AsyncReader.Callback() {
-          @Override
-          public void onRead(byte[] data) {
-            buffer = data;
-            if (finishRead(null)) {
-              onEnd.accept(true);
-            } else {
-              readNextBlock(reader, totalReadCount, onEnd);
-            }
-          }
 
-          @Override
-          public void onRefused() {
-            leaveRun();
-            onEnd.accept(false);
-          }
-        });
-  }
-
-  /** Returns false if the lookup is decided, or {@link #needsBlockingRead}. */
-  private boolean findNextBlock() {
-    try {
-      if (page == null && !enterNextRun()) {
-        return false;
+    void searchNextRun() {
+      if (lookup.getRow() != null || !enterNextRun()) {
+        onEnd.accept(true);
+      } else if (page != null) {
+        addRead(readPosition, readLength);
+      } else if (requireNonNull(run).getBlockIndex() instanceof PagedBlockIndex index) {
+        addRead(index.getPagePosition(pageNumber), index.getPageLength(pageNumber));
+      } else {
+        onRefused();
       }
-    } catch (CorruptIndexException e) {
-      lookup.setFailure(e);
+    }
+
+    @Override
+    public void onRead(byte[] data) {
+      try {
+        if (page == null) {
+          var index = (PagedBlockIndex) requireNonNull(run).getBlockIndex();
+          findBlocks(index.decodePage(pageNumber, data, 0));
+          addRead(readPosition, readLength);
+          return;
+        }
+        searchBlocks(data);
+      } catch (CorruptIndexException e) {
+        fail(e);
+        onEnd.accept(true);
+        return;
+      }
+      searchNextRun();
+    }
+
+    @Override
+    public void onRefused() {
       leaveRun();
-      return false;
+      onEnd.accept(false);
     }
-    blockStart = requireNonNull(page).getBlockStart(block);
-    blockLength = (int) (page.getBlockEnd(block) - blockStart) - RunFile.CHECKSUM_LENGTH;
-    return true;
+
+    private void addRead(long position, int length) {
+      if (reader.addRead(requireNonNull(run).getFile().getDiskFile(), position, length, this)) {
+        readCount.increment();
+      }
+    }
   }
 
-  /** Returns the read of the next block that may have the key, or null if the lookup is decided. */
-  private @Nullable FileRead planRead() {
-    if (!findNextBlock()) {
-      return null;
-    }
-    int length = blockLength + RunFile.CHECKSUM_LENGTH;
-    buffer = length <= BUFFER_LENGTH ? sharedBuffer : new byte[length];
-    readCount++;
-    return new FileRead(runs.get(runIndex).getFile().getDiskFile(), blockStart, buffer, length);
-  }
-
-  /** Retains the next run that may have the key, and finds its blocks. */
-  private boolean enterNextRun() throws CorruptIndexException {
-    for (; runIndex < runs.size(); runIndex++) {
-      if (runIndex > 0 && runs.get(runIndex - 1).hidesOlderRuns(lookup.getSortKey())) {
+  /** Retains the next run that may have the key, or returns false if there is none. */
+  private boolean enterNextRun() {
+    while (nextRunIndex < runs.size()) {
+      if (nextRunIndex > 0 && runs.get(nextRunIndex - 1).hidesOlderRuns(sortKey)) {
         return false;
       }
-      Run run = runs.get(runIndex);
-      BlockIndex blocks = run.getBlockIndex();
-      pageNumber =
-          run.mayContain(lookup.getSortKey(), filterHash)
-              ? blocks.findPage(lookup.getSortKey())
-              : blocks.getPageCount();
-      if (pageNumber == blocks.getPageCount()) {
+      Run candidate = runs.get(nextRunIndex++);
+      if (!candidate.mayContain(sortKey, filterHash)) {
         continue;
       }
-      BlockPage residentPage = blocks.getResidentPage(pageNumber);
-      if (residentPage == null && !mayBlock) {
-        needsBlockingRead = true;
-        return false;
-      }
-      if (!run.tryRetain()) {
+      if (!candidate.tryRetain()) {
         // A merge has replaced the run, and its output is already in the partition.
         runs = partition.getRuns();
-        runIndex = 0;
-        return enterNextRun();
+        nextRunIndex = 0;
+        continue;
       }
-      readCount += residentPage != null ? 0 : BlockIndex.READS_PER_PAGE;
-      page = residentPage != null ? residentPage : blocks.loadPage(pageNumber);
-      block = page.findFirstBlock(lookup.getSortKey());
-      lastBlock = page.findLastBlock(lookup.getSortKey());
+      run = candidate;
+      pageNumber = candidate.getBlockIndex().findPage(sortKey);
+      BlockPage residentPage = candidate.getBlockIndex().getResidentPage(pageNumber);
+      if (residentPage != null) {
+        findBlocks(residentPage);
+      }
       return true;
     }
     return false;
   }
 
+  private void findBlocks(BlockPage runPage) {
+    page = runPage;
+    blocks = runPage.findBlocks(sortKey, sortKey);
+    readPosition = runPage.getBlockStart(blocks.first());
+    readLength = Math.toIntExact(runPage.getBlockEnd(blocks.last()) - readPosition);
+  }
+
   private void leaveRun() {
-    runs.get(runIndex++).release();
+    requireNonNull(run).release();
+    run = null;
     page = null;
+    blocks = null;
   }
 
-  /** Searches the block that was read, and returns whether that decides the lookup. */
-  private boolean finishRead(@Nullable IOException failure) {
-    RunFile file = runs.get(runIndex).getFile();
-    try {
-      if (failure != null) {
-        throw new CorruptIndexException(
-            "cannot read the block at position " + blockStart + " of " + file, failure);
-      }
-      file.verifySection(blockStart, buffer, 0, blockLength);
-      if (searchBlock() || block++ == lastBlock) {
-        leaveRun();
-      }
-      return lookup.getRow() != null;
-    } catch (CorruptIndexException e) {
-      KeyRange range =
-          runs.get(runIndex)
-              .getBlockIndex()
-              .getKeyRange(pageNumber, requireNonNull(page), block, block);
-      lookup.setFailure(new CorruptIndexException(e, range));
-      leaveRun();
-      return true;
-    } finally {
-      buffer = sharedBuffer;
+  /** Sets the lookup's row if the blocks in {@code data} have it, and leaves the run. */
+  private void searchBlocks(byte[] data) throws CorruptIndexException {
+    Workspace workspace = WORKSPACE.get();
+    BlockDecoder decoder = workspace.decoder();
+    Run current = requireNonNull(run);
+    BlockPage runPage = requireNonNull(page);
+    decoder.reset(current);
+    for (int block = requireNonNull(blocks).first(); block <= blocks.last(); block++) {
+      long start = runPage.getBlockStart(block);
+      int length = (int) (runPage.getBlockEnd(block) - start);
+      decoder.addBlock(current.getFile(), start, data, (int) (start - readPosition), length);
     }
-  }
-
-  /** Sets the lookup's row if the block has it, and returns whether no later block can have it. */
-  private boolean searchBlock() {
-    byte[] key = lookup.getKey();
-    long sortKey = Long.MIN_VALUE;
-    for (int offset = 0; offset < blockLength; offset += RowLayout.getLength(buffer, offset)) {
-      sortKey = RowLayout.getSortKey(buffer, offset);
-      if (sortKey == lookup.getSortKey() && RowLayout.hasKey(buffer, offset, key, 0, key.length)) {
-        lookup.setRow(
-            Arrays.copyOfRange(buffer, offset, offset + RowLayout.getLength(buffer, offset)));
+    long bucketKeyPart = RowLayout.getBucketKeyPart(sortKey);
+    while (decoder.advance() && decoder.getBucketKeyPart() <= bucketKeyPart) {
+      if (decoder.getBucketKeyPart() == bucketKeyPart && decoder.hasKey(lookup.getKey())) {
+        decoder.copyRow(/* outputSymbols= */ null, workspace.row());
+        lookup.setRow(workspace.row().toByteArray());
+        workspace.row().clearAndTrim(MAX_IDLE_CAPACITY);
         break;
       }
     }
-    return sortKey >= lookup.getSortKey();
+    decoder.clear();
+    leaveRun();
+  }
+
+  /** Damage to blocks affects only their keys, and damage to the block index may affect all. */
+  private void fail(CorruptIndexException failure) {
+    BlockIndex index = requireNonNull(run).getBlockIndex();
+    lookup.setFailure(
+        page == null
+            ? failure
+            : new CorruptIndexException(
+                failure, index.getKeyRange(pageNumber, page, requireNonNull(blocks))));
+    leaveRun();
   }
 }

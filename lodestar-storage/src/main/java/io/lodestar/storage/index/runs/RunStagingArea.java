@@ -23,7 +23,7 @@ final class RunStagingArea implements StagingArea {
   record Context(
       RunDirectory directory,
       RunCatalog catalog,
-      BlockIndexCache blockIndexes,
+      TableCompressors compressors,
       FilterCache filters,
       Executor deletionExecutor,
       Runnable onCommitted) {}
@@ -145,10 +145,13 @@ final class RunStagingArea implements StagingArea {
                   + freeBytes
                   + " free bytes");
         }
-        writer =
-            new RunWriter(context.directory(), context.blockIndexes(), /* bypassesCache= */ true);
+        writer = new RunWriter(context.directory(), /* bypassesCache= */ true);
+        TableCompressor compressor = context.compressors().getCompressor(partition.getGroupId());
         writer.beginRun(
-            expectedLength, context.filters().getFilterWordCount(partition, expectedRowCount));
+            expectedLength,
+            context.filters().getFilterWordCount(partition, expectedRowCount),
+            compressor,
+            compressor.getSymbols());
       }
       return writer;
     }

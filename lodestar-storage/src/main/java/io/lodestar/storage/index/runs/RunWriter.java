@@ -1,17 +1,15 @@
 package io.lodestar.storage.index.runs;
 
-import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowIterator;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.lodestar.storage.index.engine.RowLayout;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,130 +24,136 @@ final class RunWriter implements AutoCloseable {
    */
   private static final long MAX_UNCACHED_FILE_LENGTH = 64 << 20;
 
-  private static final int WRITE_LENGTH = DiskScheduler.REQUEST_LENGTH;
-
-  private static final int BLOCK_LENGTH = RunDescriptor.PAGE_LENGTH;
-
-  /** Aligned blocks halve the pages that a lookup reads. Long rows would waste too much space. */
-  private static final int MAX_PADDING_LENGTH = 512;
-
-  private static final byte[] PADDING = new byte[MAX_PADDING_LENGTH];
+  /** Keeps one large value from being the whole sample. */
+  private static final int MAX_SAMPLED_VALUE_LENGTH = 8 << 10;
 
   private final RunDirectory directory;
   private final boolean bypassesCache;
-  private final BlockIndexCache blockIndexes;
-  private final long initialDiskBytes;
-  private final ByteWriter buffer = new ByteWriter(4096);
-  private final CRC32C checksum = new CRC32C();
-  private final LongArrayList lastSortKeys = new LongArrayList();
-  private final LongArrayList blockEnds = new LongArrayList();
+  private final ByteWriter encodedValue = new ByteWriter(0);
   private final List<Run> runs = new ArrayList<>();
-  private @Nullable RunFile file;
-
+  private @Nullable SectionWriter output;
   private long writtenLength;
 
-  private long runPosition;
-  private int targetBlockLength;
-  private long rowCount;
+  // The state of the current run.
+  private @Nullable BlockWriter blocks;
   private @Nullable BloomFilter filter;
-  private int blockOffset;
+  private @Nullable SymbolTable symbols;
+  private @Nullable RunFile symbolFile;
+  private @Nullable TableCompressor compressor;
 
-  /** The offset in the buffer that the rows of the current block should not exceed. */
-  private int blockLimit;
-
-  private long lastSortKey;
+  /** Not null while {@link #compressor} needs a sample, which may span the runs of its table. */
+  private @Nullable ByteWriter sample;
 
   /**
    * {@code bypassesCache} saves the page cache's CPU and memory if no lookup will read the runs.
    */
-  RunWriter(RunDirectory directory, BlockIndexCache blockIndexes, boolean bypassesCache) {
-    this.blockIndexes = blockIndexes;
-    initialDiskBytes = directory.getTotalLength();
+  RunWriter(RunDirectory directory, boolean bypassesCache) {
     this.bypassesCache = bypassesCache;
     this.directory = directory;
   }
 
+  /** Returns the length of the finished files. */
   long getWrittenLength() {
     return writtenLength;
   }
 
-  /** Starts a run, with a filter of {@code filterWordCount} words unless that is zero. */
-  void beginRun(long expectedLength, int filterWordCount) throws IOException {
+  /**
+   * Starts a run, with a filter of {@code filterWordCount} words unless that is zero.
+   *
+   * @param runSymbols the current or earlier symbols of {@code tableCompressor}
+   */
+  void beginRun(
+      long expectedLength,
+      int filterWordCount,
+      TableCompressor tableCompressor,
+      @Nullable StoredSymbols runSymbols)
+      throws IOException {
     long maxFileLength = bypassesCache ? MAX_UNCACHED_FILE_LENGTH : MAX_SHARED_FILE_LENGTH;
-    if (file != null && getPosition() + expectedLength > maxFileLength) {
+    if (output != null && output.getPosition() + expectedLength > maxFileLength) {
       finishFile();
     }
-    if (file == null) {
-      file = directory.createFile(bypassesCache);
+    symbols = runSymbols == null ? null : runSymbols.getTable();
+    symbolFile = runSymbols == null ? null : runSymbols.retainFile(directory);
+    if (output == null) {
+      output = new SectionWriter(directory.createFile(bypassesCache));
     }
-    runPosition = getPosition();
-    targetBlockLength = blockIndexes.chooseBlockLength(initialDiskBytes + expectedLength);
-    rowCount = 0;
+    blocks = new BlockWriter(output);
     filter = filterWordCount == 0 ? null : new BloomFilter(filterWordCount, 0);
-    lastSortKeys.clear();
-    blockEnds.clear();
+    if (sample == null || !tableCompressor.equals(compressor)) {
+      sample = tableCompressor.needsSample() ? new ByteWriter(0) : null;
+    }
+    compressor = tableCompressor;
   }
 
   /** Appends the current row of {@code source}. */
   void addRow(RowIterator source) throws IOException {
-    long sortKey = source.getSortKey();
-    int length = source.getLength();
-    checkState(
-        rowCount == 0 || sortKey >= lastSortKey,
-        "sortKey=%s follows lastSortKey=%s",
-        sortKey,
-        lastSortKey);
-    if (rowCount == 0) {
-      beginBlock(length);
-    } else if (buffer.getLength() + length > blockLimit && sortKey != lastSortKey) {
-      endBlock();
-      long position = getPosition();
-      buffer.writeBytes(
-          PADDING,
-          0,
-          (int) (RunDescriptor.alignBlockStart(position, MAX_PADDING_LENGTH) - position));
-      beginBlock(length);
+    byte[] array = source.getArray();
+    int keyOffset = source.getOffset() + RowLayout.HEADER_LENGTH;
+    int keyLength = RowLayout.getKeyLength(array, source.getOffset());
+    int length = RowLayout.getValueLength(array, source.getOffset());
+    // Readers compute the low half again.
+    checkArgument(
+        (int) source.getSortKey() == (int) RowLayout.hashKey(array, keyOffset, keyLength),
+        "sortKey=%s is not that of its key",
+        source.getSortKey());
+    if (sample != null) {
+      sampleValue(sample, array, keyOffset + keyLength, length);
     }
-    buffer.writeBytes(source.getArray(), source.getOffset(), length);
-    lastSortKey = sortKey;
-    rowCount++;
-    if (filter != null) {
-      filter.addHash(BloomFilter.hashSortKey(sortKey));
+    if (symbols == null || length == 0) {
+      appendRow(source, array, keyOffset + keyLength, length, length);
+    } else {
+      encodedValue.clear();
+      symbols.encodeValue(array, keyOffset + keyLength, length, encodedValue);
+      appendRow(source, encodedValue.getArray(), 0, encodedValue.getLength(), length);
+    }
+  }
+
+  /** Like {@link #addRow}, for a row whose value is already encoded with the run's symbols. */
+  void addEncodedRow(RowIterator source) throws IOException {
+    byte[] array = source.getArray();
+    int length = RowLayout.getValueLength(array, source.getOffset());
+    if (symbols == null || length == 0) {
+      addRow(source);
+    } else {
+      int offset = source.getOffset() + source.getLength() - length;
+      appendRow(source, array, offset, length, SymbolTable.getDecodedLength(array, offset));
     }
   }
 
   void endRun(byte[] state, long generation, @Nullable KeyRange range) throws IOException {
-    if (rowCount > 0) {
-      endBlock();
-    }
-    long dataLength = getPosition() - runPosition;
-    writeWords(lastSortKeys.elements(), lastSortKeys.size());
-    writeWords(blockEnds.elements(), blockEnds.size());
+    SectionWriter sections = requireNonNull(output);
+    BlockWriter runBlocks = requireNonNull(blocks);
+    RunDescriptor.PagedLayout layout =
+        runBlocks.finish(symbolFile == null ? 0 : symbolFile.getId());
     long[] filterWords = filter == null ? new long[0] : filter.getWords();
-    writeWords(filterWords, filterWords.length);
-    int stateOffset = buffer.getLength();
-    buffer.writeBytes(state);
-    endSection(stateOffset);
-    RunFile runFile = requireNonNull(file);
-    RunDescriptor descriptor =
+    sections.writeWordSection(filterWords);
+    sections.writeSection(state);
+    var descriptor =
         new RunDescriptor(
-            runFile.getId(),
-            runPosition,
-            dataLength,
-            rowCount,
-            blockEnds.size(),
+            sections.getFile().getId(),
+            runBlocks.getPosition(),
+            runBlocks.getDataLength(),
+            runBlocks.getRowCount(),
             filterWords.length,
             state.length,
-            MAX_PADDING_LENGTH,
-            range);
-    BlockIndex blockIndex =
-        BlockIndex.create(runFile, descriptor, lastSortKeys.elements(), blockEnds.elements());
-    runs.add(new Run(runFile, descriptor, generation, blockIndex, filter));
+            range,
+            layout);
+    runs.add(
+        new Run(
+            sections.getFile(),
+            descriptor,
+            generation,
+            runBlocks.createIndex(descriptor),
+            filter,
+            symbols,
+            symbolFile));
+    requireNonNull(compressor).recordWrittenRows(layout.rowLength());
+    releaseSymbolFile();
   }
 
   /** Syncs the runs and returns them in order. The caller takes over their references. */
   List<Run> finish() throws IOException {
-    if (file != null) {
+    if (output != null) {
       finishFile();
     }
     List<Run> finishedRuns = List.copyOf(runs);
@@ -162,73 +166,45 @@ final class RunWriter implements AutoCloseable {
   public void close() {
     runs.forEach(Run::release);
     runs.clear();
-    if (file != null) {
-      file.release();
-      file = null;
+    releaseSymbolFile();
+    if (output != null) {
+      output.getFile().release();
+      output = null;
     }
   }
 
-  private long getPosition() {
-    return requireNonNull(file).getLength() + buffer.getLength();
-  }
-
-  /** Starts a block that ends at a page boundary. */
-  private void beginBlock(int firstRowLength) {
-    blockOffset = buffer.getLength();
-    long minEnd = getPosition() + firstRowLength + RunFile.CHECKSUM_LENGTH;
-    long end =
-        RunDescriptor.alignBlockStart(minEnd, BLOCK_LENGTH) + targetBlockLength - BLOCK_LENGTH;
-    blockLimit = blockOffset + (int) (end - getPosition()) - RunFile.CHECKSUM_LENGTH;
-  }
-
-  private void endBlock() throws IOException {
-    endSection(blockOffset);
-    lastSortKeys.add(lastSortKey);
-    blockEnds.add(getPosition());
-  }
-
-  private void endSection(int offset) throws IOException {
-    RunFile runFile = requireNonNull(file);
-    checksum.reset();
-    checksum.update(buffer.getArray(), offset, buffer.getLength() - offset);
-    buffer.writeInt(runFile.finishChecksum(checksum, runFile.getLength() + offset));
-    if (buffer.getLength() >= WRITE_LENGTH) {
-      writeBuffer();
+  private void appendRow(
+      RowIterator source, byte[] value, int valueOffset, int valueLength, int decodedLength)
+      throws IOException {
+    requireNonNull(blocks)
+        .addRow(
+            source.getArray(), source.getOffset(), value, valueOffset, valueLength, decodedLength);
+    if (filter != null) {
+      filter.addHash(BloomFilter.hashSortKey(source.getSortKey()));
     }
   }
 
-  private void writeWords(long[] words, int wordCount) throws IOException {
-    long position = getPosition();
-    checksum.reset();
-    for (int i = 0; i < wordCount; ) {
-      if (buffer.getLength() >= WRITE_LENGTH) {
-        writeBuffer();
-      }
-      int offset = buffer.getLength();
-      while (i < wordCount && buffer.getLength() < WRITE_LENGTH) {
-        buffer.writeLong(words[i++]);
-      }
-      checksum.update(buffer.getArray(), offset, buffer.getLength() - offset);
+  private void sampleValue(ByteWriter values, byte[] array, int offset, int length) {
+    values.writeBytes(array, offset, Math.min(length, MAX_SAMPLED_VALUE_LENGTH));
+    if (values.getLength() >= TableCompressor.SAMPLE_LENGTH) {
+      sample = null;
+      requireNonNull(compressor).evaluateSample(values.getArray());
     }
-    buffer.writeInt(requireNonNull(file).finishChecksum(checksum, position));
   }
 
-  private void writeBuffer() throws IOException {
-    RunFile runFile = requireNonNull(file);
-    runFile.append(buffer.getArray(), buffer.getLength());
-    writtenLength += buffer.getLength();
-    buffer.clear();
-    runFile.writeBack();
+  private void releaseSymbolFile() {
+    if (symbolFile != null) {
+      symbolFile.release();
+      symbolFile = null;
+    }
   }
 
   private void finishFile() throws IOException {
-    RunFile runFile = requireNonNull(file);
-    writeBuffer();
-    runFile.sync();
-    if (bypassesCache) {
-      directory.reopenFile(runFile);
-    }
-    file = null;
-    runFile.release();
+    RunFile file = requireNonNull(output).getFile();
+    output.finish();
+    directory.openHandles(file);
+    writtenLength += file.getLength();
+    output = null;
+    file.release();
   }
 }

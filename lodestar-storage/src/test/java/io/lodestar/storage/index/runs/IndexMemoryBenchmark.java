@@ -9,6 +9,7 @@ import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.index.engine.CacheCoverage;
+import io.lodestar.storage.index.engine.EngineOptions;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.RowIterator;
@@ -90,7 +91,7 @@ final class IndexMemoryBenchmark {
   private void openEngine(double heapPerKey) throws IOException {
     budget = new MemoryBudget((long) (BUDGET_SHARE * heapPerKey * keyCount));
     memory = new IndexMemory(budget, 1, Long.MAX_VALUE);
-    engine = new RunEngine(environment, scheduler, directory, memory, /* usesDirectIo= */ false);
+    engine = new RunEngine(environment, scheduler, directory, memory, EngineOptions.BUFFERED);
     partitions.clear();
     engine
         .recoverBuckets((_, cause) -> environment.halt("corruption", cause))
@@ -158,9 +159,11 @@ final class IndexMemoryBenchmark {
   /** Spread like hashes, but ascending, so that a base needs no sort. */
   private long computeSortKey(int id) {
     long stride = Long.divideUnsigned(-1, bucketKeyCount);
-    return Long.MIN_VALUE
-        + id * stride
-        + Long.remainderUnsigned(HashCommon.murmurHash3((long) id), stride);
+    long offset = Long.remainderUnsigned(HashCommon.murmurHash3((long) id), stride - (1L << 32));
+    byte[] key = new byte[Integer.BYTES];
+    Bytes.putInt(key, 0, id);
+    return RowLayout.getBucketKeyPart(Long.MIN_VALUE + id * stride + offset)
+        | RowLayout.hashKey(key, 0, key.length);
   }
 
   private double printSample(String name) {
@@ -171,7 +174,7 @@ final class IndexMemoryBenchmark {
       byte[] key = new byte[Integer.BYTES];
       Bytes.putInt(key, 0, id);
       var lookup = new RowLookup(partitions.get(bucket), computeSortKey(id), key);
-      engine.readRows(List.of(lookup), _ -> {});
+      engine.readRow(lookup);
       checkState(
           RowLayout.getVersion(lookup.getRow(), 0) == versions[bucket][id], "id=%s is stale", id);
     }
