@@ -3,9 +3,12 @@ package io.lodestar.bench.generator;
 import io.lodestar.bench.workload.WorkloadTable;
 import io.lodestar.bench.workload.WorkloadTable.Distribution;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the keys of one table in one process. Thread-safe. All processes of a run agree on the
@@ -25,6 +28,9 @@ public final class KeyChooser {
   private final AtomicLong sequentialCount = new AtomicLong();
   private final AtomicLong preloadCount = new AtomicLong();
   private final AtomicLong insertCount = new AtomicLong();
+
+  /** The high half of each key's order above its id. Null if the preload is in order of the ids. */
+  private volatile long @Nullable [] sortedPreloadKeys;
 
   /** {@code processIndex} and {@code processCount} refer to the processes that have clients. */
   public KeyChooser(WorkloadTable table, long seed, int processIndex, int processCount) {
@@ -53,10 +59,27 @@ public final class KeyChooser {
     };
   }
 
+  /** Orders this process's preload by the high half of {@code computeOrder} of each key id. */
+  public void sortPreloadKeys(LongUnaryOperator computeOrder) {
+    long[] keys = new long[Math.toIntExact(Math.ceilDiv(keyCount - processIndex, processCount))];
+    for (int i = 0; i < keys.length; i++) {
+      long keyId = (long) i * processCount + processIndex;
+      keys[i] = computeOrder.applyAsLong(keyId) >> Integer.SIZE << Integer.SIZE | keyId;
+    }
+    Arrays.parallelSort(keys);
+    sortedPreloadKeys = keys;
+  }
+
   /** Returns the next key that this process preloads, or -1 after the last. */
   public long takePreloadKeyId() {
+    long[] sortedKeys = sortedPreloadKeys;
     long keyId = takeNextId(preloadCount);
-    return keyId < keyCount ? keyId : -1;
+    if (keyId >= keyCount) {
+      return -1;
+    }
+    return sortedKeys == null
+        ? keyId
+        : Integer.toUnsignedLong((int) sortedKeys[(int) (keyId / processCount)]);
   }
 
   public long takeNewKeyId() {

@@ -39,6 +39,7 @@ final class ClientGroup {
   }
 
   void preloadTables() throws InterruptedException {
+    clients.stream().findFirst().ifPresent(LoadClient::sortPreloadKeys);
     sendInBulk(RequestKind.PRELOAD, Long.MAX_VALUE);
   }
 

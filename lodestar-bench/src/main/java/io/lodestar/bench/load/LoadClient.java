@@ -86,6 +86,18 @@ final class LoadClient {
             model.getSpec().operations().stream().mapToDouble(Operation::weight).toArray()));
   }
 
+  /** Orders the preload of all clients of this process. No client may be sending. */
+  void sortPreloadKeys() {
+    for (Target target : targets) {
+      if (target.table().model().getSpec().sortedPreload()) {
+        target
+            .table()
+            .keys()
+            .sortPreloadKeys(id -> target.store().computeLoadOrder(target.rows().generateKey(id)));
+      }
+    }
+  }
+
   SplittableRandom getRandom() {
     return random;
   }

@@ -33,7 +33,7 @@ record DiskEstimate(long indexBytes, long walBytes, long historyBytes) {
     double untieredShare =
         Math.min(1, config.get(Settings.TIERING_INTERVAL).toMillis() / 1e3 / seconds);
     double indexFactor =
-        config.get(Settings.INDEX_DIRECT_IO)
+        config.get(Settings.INDEX_DIRECT_IO).orElse(false)
             ? INDEX_BYTES_PER_ROW_BYTE
             : CACHED_INDEX_BYTES_PER_ROW_BYTE;
     double index = 0;

@@ -15,6 +15,7 @@ import io.lodestar.bench.store.TableDefinition;
 import io.lodestar.bench.store.Threshold;
 import io.lodestar.bench.store.Update;
 import io.lodestar.bench.store.WriteListener;
+import io.lodestar.client.BulkLoad;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
@@ -132,6 +133,12 @@ final class LodestarTable implements StoreTable {
     requests.addLookup(
         builder,
         listener.isTraced() ? new TracedLookupForwarder(listener) : new LookupForwarder(listener));
+  }
+
+  @Override
+  public long computeLoadOrder(Row key) {
+    converter.encodeColumns(key, keyColumns, builder.clear());
+    return BulkLoad.computeSortKey(builder);
   }
 
   @Override

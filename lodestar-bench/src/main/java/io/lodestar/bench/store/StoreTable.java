@@ -24,6 +24,11 @@ public interface StoreTable {
 
   void lookupRow(Row key, LookupListener listener);
 
+  /** Returns a number by which a bulk load should order {@code key}. Only the high half counts. */
+  default long computeLoadOrder(Row key) {
+    return 0;
+  }
+
   /** Marks the end of a batch of writes or lookups. */
   default void flushRequests() {}
 

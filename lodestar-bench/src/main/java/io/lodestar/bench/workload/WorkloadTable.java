@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param weight the table's share of the requests, relative to the other tables
  * @param burstWeight the weight during a burst, or null for {@code weight}
  * @param keys the number of rows to preload, which are the keys that the distribution draws from
+ * @param sortedPreload whether the preload follows the order that the store loads fastest
  * @param projections named column lists; each also includes the key and the write id
  */
 public record WorkloadTable(
@@ -20,6 +21,7 @@ public record WorkloadTable(
     double weight,
     @Nullable Double burstWeight,
     long keys,
+    boolean sortedPreload,
     int buckets,
     int replicas,
     Map<String, String> options,

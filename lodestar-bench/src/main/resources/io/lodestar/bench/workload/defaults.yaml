@@ -12,6 +12,7 @@ ramp: 0
 tables:
   - weight: 1
     burst_weight: null
+    sorted_preload: false
     replicas: 3
     options: {}
     columns:

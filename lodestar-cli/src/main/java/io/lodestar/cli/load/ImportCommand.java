@@ -5,9 +5,12 @@ import io.lodestar.cli.CommandException;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.client.BulkLoad;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.load.RowUploader;
+import io.lodestar.client.internal.load.WriteSorter;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.Priority;
@@ -18,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +45,18 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean dryRun;
 
   @Option(
+      names = "--bulk",
+      description =
+          "Sorts the rows in a temporary file first, so that servers whose index exceeds their memory need no random read per row.")
+  private boolean bulk;
+
+  @Option(
+      names = "--temp-dir",
+      paramLabel = "DIR",
+      description = "Where --bulk sorts the rows. Default: the system's temporary directory.")
+  private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
       names = "--priority",
       paramLabel = "low|normal",
       description = "With low, the import gets only what other clients leave. Default: low.")
@@ -51,6 +67,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private final OutputOptions output = new OutputOptions();
 
   private long readCount;
+  private long sentCount;
 
   @Override
   public Integer call() throws IOException {
@@ -60,8 +77,15 @@ public final class ImportCommand implements Callable<Integer> {
       Table table = client.openTable(tableName);
       Schema schema = table.getSchema();
       RowUploader uploader = new RowUploader(table);
-      try (InputRows source = openSource(schema)) {
-        importRows(source, schema, uploader);
+      try (WriteSorter sorter =
+              bulk && !dryRun
+                  ? new WriteSorter(temporaryDirectory, WriteSorter.DEFAULT_RUN_LENGTH)
+                  : null;
+          InputRows source = openSource(schema)) {
+        importRows(source, schema, uploader, sorter);
+        if (sorter != null) {
+          uploadSortedRows(sorter, uploader, source.fields().getPositionUnit());
+        }
       }
       try (ResultPrinter printer = output.openPrinter("table", "rows_read", "rows_written")) {
         printer.print(tableName, readCount, uploader.getWrittenCount());
@@ -83,7 +107,23 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private void importRows(InputRows source, Schema schema, RowUploader uploader) {
+  private void uploadSortedRows(WriteSorter sorter, RowUploader uploader, String positionUnit)
+      throws IOException {
+    try (ProgressBar progress = new ProgressBar(output.getStreams())) {
+      uploader.uploadSortedWrites(
+          sorter,
+          () -> {
+            if (++sentCount % ROWS_PER_PROGRESS_UPDATE == 0) {
+              progress.update((double) sentCount / readCount, sentCount);
+            }
+          });
+    }
+    checkUpload(uploader, positionUnit);
+  }
+
+  /** Adds the rows to {@code sorter}, or uploads them if that is null. */
+  private void importRows(
+      InputRows source, Schema schema, RowUploader uploader, @Nullable WriteSorter sorter) {
     Exception readFailure = null;
     try (ProgressBar progress = new ProgressBar(output.getStreams())) {
       RowBuilder row = new RowBuilder(schema);
@@ -98,7 +138,9 @@ public final class ImportCommand implements Callable<Integer> {
         } else {
           OperationWriter.writeUpsert(operation, row, List.of());
         }
-        if (!dryRun) {
+        if (sorter != null) {
+          sorter.addWrite(BulkLoad.computeSortKey(row), operation, source.fields().getPosition());
+        } else if (!dryRun) {
           uploader.addWrite(operation, source.fields().getPosition());
         }
         if (++readCount % ROWS_PER_PROGRESS_UPDATE == 0) {
@@ -110,21 +152,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     uploader.awaitResults();
     String unit = source.fields().getPositionUnit();
-    RowUploader.Failure failure = uploader.getFailure();
-    if (failure != null) {
-      throw new LodestarException(
-          failure.cause().getCode(),
-          String.format(
-              "%s: %s %d: %s. %d rows were written, among them all before that %s; %d more may have been. Importing the file again is safe.",
-              file,
-              unit,
-              failure.position(),
-              failure.cause().getMessage(),
-              uploader.getWrittenCount(),
-              unit,
-              uploader.getUnknownCount()),
-          failure.cause());
-    }
+    checkUpload(uploader, unit);
     if (readFailure != null) {
       String problem = RowSources.describeInvalidInput(readFailure);
       long count = uploader.getWrittenCount();
@@ -144,6 +172,24 @@ public final class ImportCommand implements Callable<Integer> {
       throw problem == null
           ? new CommandException(message, readFailure)
           : new IllegalArgumentException(message, readFailure);
+    }
+  }
+
+  private void checkUpload(RowUploader uploader, String positionUnit) {
+    RowUploader.Failure failure = uploader.getFailure();
+    if (failure != null) {
+      throw new LodestarException(
+          failure.cause().getCode(),
+          String.format(
+              "%s: %s %d: %s. %d rows were written%s; %d more may have been. Importing the file again is safe.",
+              file,
+              positionUnit,
+              failure.position(),
+              failure.cause().getMessage(),
+              uploader.getWrittenCount(),
+              bulk ? "" : ", among them all before that " + positionUnit,
+              uploader.getUnknownCount()),
+          failure.cause());
     }
   }
 }

@@ -87,7 +87,7 @@ final class TransferServer implements FrameHandler {
                 RpcError.UNAVAILABLE, "the peer has no ready index in epoch " + log.epoch()))
         : completedFuture(
             new TransferFrames.IndexDescription(
-                index.estimateRowCount(), index.getDiskBytes(), service.isSenderIdle()));
+                index.estimateRowCount(), index.getRowBytes(), service.isSenderIdle()));
   }
 
   private @Nullable BucketIndex findReadyIndex(LogIdentity log) {

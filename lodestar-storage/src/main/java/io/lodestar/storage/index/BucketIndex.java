@@ -88,6 +88,9 @@ public interface BucketIndex {
   /** Returns the size of the rows that are flushed. */
   long getDiskBytes();
 
+  /** Like {@link #getDiskBytes}, for the rows as a snapshot returns them, without compression. */
+  long getRowBytes();
+
   /** Returns whether every row is in memory, so that no {@link #probe} needs a read. */
   boolean isResident();
 

@@ -169,6 +169,11 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
+  public long getRowBytes() {
+    return partition.getRowBytes();
+  }
+
+  @Override
   public long estimateRowCount() {
     return partition.estimateRowCount()
         + owner.dirtyRows.getCount()

@@ -345,7 +345,7 @@ final class CachedShardIndex implements ShardIndex {
 
   /** Loads the rows of a snapshot that {@code bucket} has installed, if they may fit. */
   void warmCache(CachedBucketIndex bucket) {
-    if (cache.hasSpareCapacity() && bucket.getPartition().getRowBytes() < memory.getCacheBytes()) {
+    if (cache.hasSpareCapacity() && bucket.getRowBytes() < memory.getCacheBytes()) {
       warmer.addBucket(bucket);
     } else {
       bucket.getOwner().finishLoading(false);

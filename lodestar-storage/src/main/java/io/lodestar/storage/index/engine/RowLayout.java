@@ -1,8 +1,7 @@
 package io.lodestar.storage.index.engine;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.schema.SortKeys;
 import java.util.Arrays;
 
 /**
@@ -22,9 +21,6 @@ public final class RowLayout {
   private static final int VERSION_OFFSET = 8;
   private static final int VALUE_LENGTH_OFFSET = 16;
   private static final int KEY_LENGTH_OFFSET = 20;
-  private static final long KEY_HASH_MASK = 0xffff_ffffL;
-  private static final long GOLDEN_RATIO = 0x9e37_79b9_7f4a_7c15L;
-  private static final Hasher64 KEY_HASHER = Hashing.komihash5_0();
 
   private RowLayout() {}
 
@@ -35,22 +31,21 @@ public final class RowLayout {
 
   /** Returns the low half of a key's sort key. */
   public static long hashKey(byte[] key, int keyOffset, int keyLength) {
-    return KEY_HASHER.hashBytesToLong(key, keyOffset, keyLength) & KEY_HASH_MASK;
+    return SortKeys.hashKey(key, keyOffset, keyLength);
   }
 
   /** Returns {@code sortKey} with only its high half, which the rows of a bucket key share. */
   public static long getBucketKeyPart(long sortKey) {
-    return sortKey & ~KEY_HASH_MASK;
+    return sortKey & ~SortKeys.KEY_HASH_MASK;
   }
 
   /** Returns the lowest sort key that a row with this bucket key can have. */
   public static long getMinSortKey(long bucketKeyHash) {
-    // The high bits chose the bucket, so they barely vary within it. The product uses all bits.
-    return (bucketKeyHash * GOLDEN_RATIO) & ~KEY_HASH_MASK;
+    return SortKeys.getMinSortKey(bucketKeyHash);
   }
 
   public static long getMaxSortKey(long bucketKeyHash) {
-    return getMinSortKey(bucketKeyHash) | KEY_HASH_MASK;
+    return getMinSortKey(bucketKeyHash) | SortKeys.KEY_HASH_MASK;
   }
 
   public static void writeHeader(
