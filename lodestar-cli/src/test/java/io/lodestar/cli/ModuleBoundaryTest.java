@@ -34,6 +34,7 @@ class ModuleBoundaryTest {
     "io.lodestar.server.network..",
     "io.lodestar.server.stream..",
     "io.lodestar.server.tiering..",
+    "io.lodestar.server.transaction..",
     "io.lodestar.client.internal.dispatch.."
   };
 
@@ -43,7 +44,7 @@ class ModuleBoundaryTest {
           List.of("concurrent", "config", "clock", "context", "http", "network", "placement"),
           List.of("replication"),
           List.of("bucket", "controller", "frontend", "shard"),
-          List.of("history", "tiering", "stream", "rebuild", "audit"),
+          List.of("history", "tiering", "stream", "rebuild", "audit", "transaction"),
           List.of("api", "catalog", "monitoring"),
           List.of("node"));
 

@@ -110,6 +110,12 @@ public final class ByteReader {
     return next >= 0 ? next : readVarLongTail(next & 0x7f);
   }
 
+  public long[] readVarLongs() {
+    long[] values = new long[readCount()];
+    Arrays.setAll(values, index -> readVarLong());
+    return values;
+  }
+
   public byte[] readBytes(int count) {
     int offset = skip(count);
     return Arrays.copyOfRange(array, offset, offset + count);

@@ -150,4 +150,12 @@ public final class ByteWriter {
     int required = Math.addExact(length, count);
     array = Arrays.copyOf(array, Math.max(required, array.length * 2));
   }
+
+  /** Writes the varint count, and each value as a varint. */
+  public void writeVarLongs(long[] values) {
+    writeVarInt(values.length);
+    for (long value : values) {
+      writeVarLong(value);
+    }
+  }
 }

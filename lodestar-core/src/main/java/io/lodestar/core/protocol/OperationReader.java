@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.RowValidator;
 import io.lodestar.core.schema.Column;
@@ -147,6 +148,30 @@ public final class OperationReader {
       encodings.add(Arrays.copyOfRange(getArray(), start, conditions.getPosition()));
     }
     return encodings;
+  }
+
+  public List<Condition> decodeConditions() {
+    List<Condition> decoded = new ArrayList<>(conditionCount);
+    conditions.wrap(getArray(), conditionsOffset, conditionsLength);
+    while (conditions.hasRemaining()) {
+      decoded.add(
+          switch (conditions.readByte()) {
+            case OperationWriter.IF_EXISTS -> Condition.ROW_EXISTS;
+            case OperationWriter.IF_ABSENT -> Condition.ROW_ABSENT;
+            case OperationWriter.IF_VERSION ->
+                new Condition.VersionEquals(conditions.readVarLong());
+            default -> decodeComparison();
+          });
+    }
+    return decoded;
+  }
+
+  private Comparison decodeComparison() {
+    int column = readColumn(conditions);
+    Comparison.Operator operator = Comparison.Operator.fromCode(conditions.readByte());
+    int start = conditions.getPosition();
+    int end = operator.hasOperand() ? schema.skipCell(column, getArray(), start) : start;
+    return new Comparison(column, operator, conditions.readBytes(end - start));
   }
 
   public boolean hasConditions() {

@@ -93,10 +93,7 @@ public final class Responses {
 
   public static void writeTransactionResult(ByteWriter frame, long tag, long[] partOffsets) {
     writeHeader(frame, TRANSACTION_RESULT, tag);
-    frame.writeVarInt(partOffsets.length);
-    for (long offset : partOffsets) {
-      frame.writeVarLong(offset);
-    }
+    frame.writeVarLongs(partOffsets);
   }
 
   public static void writeWriteRefusal(
@@ -178,11 +175,7 @@ public final class Responses {
               offset,
               status == WriteStatus.REJECTED ? input.readString() : "");
         }
-        case TRANSACTION_RESULT -> {
-          long[] partOffsets = new long[input.readCount()];
-          Arrays.setAll(partOffsets, index -> input.readVarLong());
-          handler.onTransactionResult(tag, partOffsets);
-        }
+        case TRANSACTION_RESULT -> handler.onTransactionResult(tag, input.readVarLongs());
         case WRITE_REFUSAL ->
             handler.onWriteRefusal(
                 tag,

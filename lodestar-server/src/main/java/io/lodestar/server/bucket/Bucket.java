@@ -18,6 +18,9 @@ import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.bucket.session.SessionLimits;
 import io.lodestar.server.bucket.session.SessionTable;
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
+import io.lodestar.server.bucket.transaction.TransactionMessage;
+import io.lodestar.server.bucket.transaction.TransactionTable;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
@@ -194,7 +197,7 @@ public final class Bucket implements StateMachine {
     if (!dropped) {
       dropped = true;
       published.withdraw();
-      rows.close();
+      closeDroppedRows();
       replica.onStateMachineChanged();
       context.listener().onDrop(changelog);
       proposeMissingDropRecord();
@@ -236,6 +239,33 @@ public final class Bucket implements StateMachine {
     } else {
       leader.submit(responder, batch);
     }
+  }
+
+  /** Returns false if this replica does not lead. */
+  public boolean tryHandleTransactionMessage(TransactionMessage message) {
+    BucketLeader leader = findLeader();
+    if (leader == null) {
+      return false;
+    }
+    boolean canWrite = dropped || (isReady() && historyGuard.findWriteRefusal() == null);
+    leader.openTransactions().handleMessage(message, canWrite);
+    return true;
+  }
+
+  /** Returns null unless this replica leads. */
+  public @Nullable LeaderTransactions openTransactions() {
+    BucketLeader leader = findLeader();
+    return leader == null ? null : leader.openTransactions();
+  }
+
+  /** Like {@link #openTransactions}, but also null until the leader meets a transaction. */
+  public @Nullable LeaderTransactions findTransactions() {
+    BucketLeader leader = findLeader();
+    return leader == null ? null : leader.findTransactions();
+  }
+
+  public TransactionTable getTransactionTable() {
+    return state.getTransactions();
   }
 
   /**
@@ -407,7 +437,8 @@ public final class Bucket implements StateMachine {
     adoptLoggedSchema();
     hotLog.getIndex().offer(state.getPosition());
     ChangeBatch batch = Entries.getChanges(bucket, payload);
-    if (!dropped) {
+    closeDroppedRows();
+    if (!rows.isClosed()) {
       if (writesRows) {
         rows.apply(batch);
       } else {
@@ -440,7 +471,8 @@ public final class Bucket implements StateMachine {
   }
 
   private boolean checkIndexFull() {
-    return !dropped && indexSpace.checkIndexFull();
+    closeDroppedRows();
+    return !rows.isClosed() && indexSpace.checkIndexFull();
   }
 
   @Override
@@ -617,6 +649,23 @@ public final class Bucket implements StateMachine {
   private void adoptLoggedDrop() {
     if (state.isDropCommitted()) {
       markDropped();
+      closeDroppedRows();
+    }
+  }
+
+  /**
+   * Prepared transactions need the rows until the drop commits. But a drop waits neither for a
+   * recovery of the index nor for its disk space.
+   */
+  private void closeDroppedRows() {
+    if (dropped
+        && !rows.isClosed()
+        && (state.isDropCommitted()
+            || !rows.isReady()
+            || (context.index().isFull()
+                && (context.index().isFlushFailing()
+                    || !state.getTransactions().hasEverPrepared())))) {
+      rows.close();
     }
   }
 
@@ -656,9 +705,10 @@ public final class Bucket implements StateMachine {
 
   private void onReadinessChanged() {
     publishView();
+    closeDroppedRows();
     replica.onStateMachineChanged();
     BucketLeader current = findLeader();
-    if (current != null && rows.isReady()) {
+    if (current != null && isReady()) {
       // In a task of its own, because the overlay may still hold the entry that is being applied.
       context.loop().execute(current::resume);
     }

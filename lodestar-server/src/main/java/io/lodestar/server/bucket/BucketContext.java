@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.idempotency.KeyBudget;
 import io.lodestar.server.bucket.session.SessionLimits;
+import io.lodestar.server.bucket.transaction.TransactionContext;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
@@ -28,6 +29,7 @@ public record BucketContext(
     Supplier<SessionLimits> sessionLimits,
     EvaluationWorkspace workspace,
     KeyBudget keyBudget,
+    TransactionContext transactions,
     RequestMetrics writeMetrics,
     RequestMetrics lookupMetrics,
     long sessionTimeoutMicros) {}

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.metadata.TableInfo;
@@ -23,6 +24,7 @@ import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.request.RequestRefusal;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.bucket.session.SessionOverlay;
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import io.lodestar.server.bucket.writer.WriterFence;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write path of a bucket during one term of leadership. Request batches wait for the shard's
@@ -62,6 +65,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   private final WriterFence writerFence;
   private final ExpiryScheduler expiry;
   private final BacklogLimit backlogLimit;
+  private final BucketRows rows;
   private final RowLoader loader;
   private final RowWaitTimer rowWait = new RowWaitTimer();
   private final RequestBatchQueue queue;
@@ -69,12 +73,16 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   /** The request batches that left the queue until their idempotency keys can be decided. */
   private final Set<PendingRequestBatch> waitingBatches = new LinkedHashSet<>();
 
-  private final Evaluator.Target target;
+  /** Null until this leader meets a transaction. */
+  private @Nullable TransactionAdapter adapter;
+
+  private Evaluator.Target target;
   private Evaluator evaluator;
   private final int initialColumnCount;
   private int loggedColumnCount;
   private int entryWriteCount;
   private long ineffectiveWriteCount;
+  private boolean isDropped;
 
   BucketLeader(
       BucketContext context,
@@ -87,6 +95,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     this.context = context;
     this.replica = replica;
     this.state = state;
+    this.rows = rows;
     workspace = context.workspace();
     backlogLimit = new BacklogLimit(context.loop()::getNanoTime);
     var overlay = new Overlay();
@@ -105,17 +114,41 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     initialColumnCount = table.initialColumnCount();
     loggedColumnCount = initialColumnCount + state.getColumns().size();
     expiry = new ExpiryScheduler(context, state, sessions, keys, entry, proposer);
+    if (state.getTransactions().hasUnfinishedAttempts()
+        || state.getTransactions().hasIncompleteAttempts()) {
+      openAdapter();
+    }
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
   void setSchema(Schema schema) {
     evaluator = workspace.getEvaluator(schema);
+    if (adapter != null) {
+      adapter.getTransactions().onSchemaChanged();
+    }
+  }
+
+  Evaluator getEvaluator() {
+    return evaluator;
+  }
+
+  LeaderTransactions openTransactions() {
+    return openAdapter().getTransactions();
+  }
+
+  /** Returns null until this leader meets a transaction. */
+  @Nullable LeaderTransactions findTransactions() {
+    return adapter == null ? null : adapter.getTransactions();
   }
 
   void submit(Responder responder, WriteRequestBatch batch) {
     var pending = new PendingRequestBatch(responder, batch);
     if (responder.getTrace() != null) {
       pending.rowWaitNanosAtArrival = rowWait.getTotalNanos(context.loop().getNanoTime());
+    }
+    if (batch.isTransaction()) {
+      openAdapter().submitTransaction(pending);
+      return;
     }
     queue.add(pending, evaluator, target);
     proposer.requestSeal();
@@ -176,7 +209,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     List<PendingRequestBatch> evaluatedBatches =
         new ArrayList<>(Math.min(queue.size(), MAX_ENTRY_WRITE_COUNT));
     boolean hasMore =
-        !queue.isEmpty()
+        hasWork()
             && !backlogLimit.isExceeded()
             && context.evaluationMemory().checkSpace(this)
             && evaluateQueue(evaluatedBatches);
@@ -189,7 +222,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
 
   /** Reports that something for which the queued request batches may have waited is available. */
   void resume() {
-    if (!queue.isEmpty()) {
+    if (hasWork()) {
       queue.startReads(evaluator, target);
       proposer.requestSeal();
     }
@@ -236,24 +269,69 @@ final class BucketLeader implements Proposer.RequestBatchListener {
 
   /**
    * Refuses the queued writes, and proposes the TABLE_DROPPED record behind those that it has
-   * evaluated.
+   * evaluated, once its transactions have finished.
    */
   void proposeTableDropped() {
+    isDropped = true;
     abandonQueue();
-    entry.addTableDropped();
-    proposer.seal(List.of());
+    Runnable proposal =
+        () -> {
+          loader.close();
+          entry.addTableDropped();
+          proposer.seal(List.of());
+        };
+    if (adapter == null) {
+      proposal.run();
+    } else {
+      adapter.getTransactions().drainForDrop(proposal);
+    }
   }
 
   void stop() {
     proposer.abandon();
     abandonQueue();
+    loader.close();
+    if (adapter != null) {
+      adapter.stop();
+    }
     context.evaluationMemory().cancelWait(this);
     context.evaluationMemory().addChangeBytes(backlogLimit.updateBacklog(0));
   }
 
+  @CanIgnoreReturnValue
+  private TransactionAdapter openAdapter() {
+    if (adapter == null) {
+      adapter =
+          new TransactionAdapter(
+              this,
+              context.transactions(),
+              replica,
+              state.getTransactions(),
+              proposer,
+              keys,
+              rows,
+              loader,
+              queue,
+              target);
+      target =
+          new Evaluator.Target(
+              target.overlay(), loader, entry, adapter.getTransactions().getGate());
+      if (isDropped || state.isDropCommitted()) {
+        adapter.getTransactions().drainForDrop(() -> {});
+      }
+    }
+    return adapter;
+  }
+
+  private boolean hasWork() {
+    return !queue.isEmpty() || (adapter != null && adapter.getTransactions().needsEntry());
+  }
+
   private void abandonQueue() {
     expiry.close();
-    loader.close();
+    if (adapter != null) {
+      adapter.abandonRequests();
+    }
     List<PendingRequestBatch> waiting = List.copyOf(waitingBatches);
     waitingBatches.clear();
     waiting.forEach(this::onAbandoned);
@@ -269,6 +347,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
       entry.addSchema(columns.subList(initialColumnCount, columns.size()));
       loggedColumnCount = evaluator.getSchema().getColumnCount();
     }
+    boolean hasMoreParts = adapter != null && adapter.getTransactions().fillEntry();
     entryWriteCount = 0;
     long nowMicros = context.loop().getCurrentTimeMicros();
     long nowNanos = context.loop().getNanoTime();
@@ -281,18 +360,26 @@ final class BucketLeader implements Proposer.RequestBatchListener {
       } else if (head.batch.hasIdempotencyKey() && head.isExpired(nowNanos)) {
         context.writeMetrics().countExpiry();
         head.responder.refuseBatch(queue.removeFirst().batch, Refusal.EXPIRED, 0, "");
+      } else if (adapter != null && adapter.tryBlockFollower()) {
+        entryWriteCount++;
       } else if (head.session == null && !admitBatch(head, nowMicros)) {
         PendingRequestBatch unused = queue.removeFirst();
       } else {
         outcome = evaluateBatch(head, requireNonNull(head.session), nowNanos);
         if (outcome == Outcome.EVALUATED) {
           evaluatedBatches.add(queue.removeFirst());
+          if (adapter != null) {
+            adapter.removeClaims(head);
+          }
+        } else if (adapter != null && adapter.tryBlockHead()) {
+          entryWriteCount++;
+          outcome = Outcome.EVALUATED;
         }
       }
     }
     rowWait.update(outcome == Outcome.AWAITS_ROW, nowNanos);
     writerFence.logChanges();
-    if (queue.isEmpty()) {
+    if (!hasWork()) {
       loader.discardLoadedRows();
     } else {
       queue.startReads(evaluator, target);
@@ -300,7 +387,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     loader.releaseInput();
     evaluator.releaseInput();
     workspace.releaseInput();
-    return outcome == Outcome.ENTRY_FULL;
+    return outcome == Outcome.ENTRY_FULL || hasMoreParts;
   }
 
   private void traceProposal(List<PendingRequestBatch> batches) {
@@ -382,7 +469,11 @@ final class BucketLeader implements Proposer.RequestBatchListener {
         context.writeMetrics().countExpiry();
       } else if (pending.sequence == session.nextSequence) {
         long startOffset = entry.getEndOffset();
-        if (!writerFence.evaluate(evaluator, target, batch.frame(), offset, length)) {
+        boolean isEvaluated =
+            pending.parts.isEmpty()
+                ? writerFence.evaluate(evaluator, target, batch.frame(), offset, length)
+                : openAdapter().evaluateTransaction(pending, target);
+        if (!isEvaluated) {
           entry.discardEmptySession();
           if (loader.getStartedReadCount() > readCount) {
             pending.readEndPosition = Math.max(pending.readEndPosition, input.getPosition());

@@ -240,6 +240,10 @@ final class BucketRows {
     }
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Ends the readiness and any recovery permanently. */
   void close() {
     closed = true;

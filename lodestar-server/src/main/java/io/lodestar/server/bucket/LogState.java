@@ -22,6 +22,7 @@ import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.EpochStart;
 import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.bucket.session.SessionTable;
+import io.lodestar.server.bucket.transaction.TransactionTable;
 import io.lodestar.server.bucket.writer.WriterTable;
 import java.util.List;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ final class LogState {
   private final DropState drop = new DropState();
   private final TimeState times = new TimeState();
   private final WriterTable writers = new WriterTable();
+  private final TransactionTable transactions = new TransactionTable();
 
   /** In the order of their snapshots. {@link #readManifest} relies on the first. */
   private final List<BucketStateModule> modules;
@@ -67,7 +69,7 @@ final class LogState {
     this.position = position;
     keys = new IdempotencyTable(keyBlocks);
     sessions = new SessionTable(keys.getLegacyReader());
-    modules = List.of(keys, columns, epochs, sessions, drop, times, writers);
+    modules = List.of(keys, columns, epochs, sessions, drop, times, writers, transactions);
     for (BucketStateModule module : modules) {
       for (int kind : module.getRecordKinds()) {
         checkState(modulesByRecordKind[kind] == null, "record kind %s has two modules", kind);
@@ -109,6 +111,10 @@ final class LogState {
 
   WriterTable getWriters() {
     return writers;
+  }
+
+  TransactionTable getTransactions() {
+    return transactions;
   }
 
   IdempotencyTable getKeys() {

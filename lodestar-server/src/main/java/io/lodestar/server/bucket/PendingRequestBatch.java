@@ -1,10 +1,13 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.protocol.TransactionPart;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.server.bucket.idempotency.KeySearch;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.bucket.session.SessionOverlay;
+import io.lodestar.server.bucket.transaction.Seniority;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +19,18 @@ final class PendingRequestBatch {
    */
   private static final long READ_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  final Responder responder;
-
   final WriteRequestBatch batch;
+
+  /** Replaced once a wait for a transaction frees the batch's credit. */
+  Responder responder;
+
+  /** Empty unless it is a transaction. */
+  List<TransactionPart> parts = List.of();
+
+  /** Null unless a write has waited for a transaction. That write has {@link #blockedSequence}. */
+  @Nullable Seniority seniority;
+
+  long blockedSequence;
 
   /** Null until the request batch is admitted. */
   SessionOverlay.@Nullable ActiveSession session;

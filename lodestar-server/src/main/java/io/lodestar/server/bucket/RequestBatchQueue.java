@@ -91,6 +91,11 @@ final class RequestBatchQueue {
     batches.addAll(waiting);
   }
 
+  /** Returns a request batch that has waited elsewhere to the head. */
+  void addFirst(PendingRequestBatch pending) {
+    batches.addFirst(pending);
+  }
+
   PendingRequestBatch removeFirst() {
     PendingRequestBatch first = batches.removeFirst();
     if (first.equals(unreadBatches.peekFirst())) {

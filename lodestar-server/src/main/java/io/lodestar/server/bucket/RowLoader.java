@@ -137,7 +137,8 @@ final class RowLoader implements RowSource {
    * Bounds the rows of writes that changed nothing, which accumulate while the queue is never
    * empty.
    */
-  void discardExcessRows() {
+  @Override
+  public void discardExcessRows() {
     if (loadedRows.size() > 4 * MAX_PREFETCH_COUNT || memory.getLoadedRows().isFull()) {
       discardLoadedRows();
     }

@@ -31,6 +31,8 @@ public final class ControllerRpcs {
   /** How far a bucket has come in the drop of its table. Each phase implies those before it. */
   public enum DropPhase {
     NONE,
+    /** The leader knows of the drop, and holds a decision that another table still needs. */
+    COMMITTING,
     /** The leader knows of the drop. */
     MARKED,
     /** The fence is committed. */

@@ -133,6 +133,10 @@ final class TableDropper {
         < tracker.getLivenessTimeoutNanos()) {
       return false;
     }
+    LeaderReport report = tracker.findLeaderReport(table.info().getGroupId(bucket));
+    if (report != null && report.dropPhase() == DropPhase.COMMITTING) {
+      return false;
+    }
     TableDrop drop = requireNonNull(table.drop());
     List<Integer> hosts = listRemainingHosts(table, bucket);
     return (drop.purge() || hosts.size() < table.buckets().get(bucket).getHosts().size())

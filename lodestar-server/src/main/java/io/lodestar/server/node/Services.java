@@ -17,6 +17,8 @@ import io.lodestar.server.stream.ReaderRegistry;
 import io.lodestar.server.stream.StreamService;
 import io.lodestar.server.tiering.ShardTiering;
 import io.lodestar.server.tiering.TieringService;
+import io.lodestar.server.transaction.TransactionAdminService;
+import io.lodestar.server.transaction.TransactionExchange;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.IoClass;
 import java.util.List;
@@ -33,6 +35,7 @@ final class Services {
   private final Executor rebuildExecutor;
   private final Executor auditExecutor;
   private final Disk disk;
+  private final CompleteNodeClient completeNodes;
 
   /** Each shard's loop adds its own. */
   private final List<ContinuousAuditor> auditors = new CopyOnWriteArrayList<>();
@@ -41,6 +44,7 @@ final class Services {
   Services(
       NodeContext node, NodeResources resources, Controller controller, SendWindows sendWindows) {
     this.node = node;
+    completeNodes = new CompleteNodeClient(node);
     disk = resources.diskScheduler().getDisk();
     streams =
         new StreamService(
@@ -104,6 +108,8 @@ final class Services {
     new ColumnRestorer(node, shard).scheduleCheck();
     new ClockChecker(shard, new ColdHistory(history.getReader(), auditExecutor, storage.loop()))
         .scheduleCheck();
+    TransactionExchange.attachShard(node, shard, completeNodes::fetchPlacement);
+    TransactionAdminService.attachShard(shard);
     streams.attachShard(shard);
     rebuilds.attachShard(shard);
     RangeRewriter.attachShard(

@@ -4,6 +4,7 @@ import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs.DropPhase;
@@ -130,6 +131,10 @@ final class ShardAgent {
 
   private static DropPhase getDropPhase(Bucket bucket) {
     if (!bucket.isDropCommitted()) {
+      LeaderTransactions transactions = bucket.findTransactions();
+      if (bucket.isDropped() && transactions != null && transactions.holdsDecisionForLiveTable()) {
+        return DropPhase.COMMITTING;
+      }
       return bucket.isDropped() ? DropPhase.MARKED : DropPhase.NONE;
     }
     return bucket.getChangelog().getTieredOffset() < bucket.getEndOffset()

@@ -36,6 +36,7 @@ import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.PublishedBucket;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.bucket.idempotency.KeyBudget;
+import io.lodestar.server.bucket.transaction.TransactionContext;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.RaftPlacements;
@@ -137,6 +138,7 @@ public final class Shard {
             new KeyBudget(
                 memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, self.shardCount()),
                 options.maxWalBytes() / 2),
+            new TransactionContext(loop, clock, () -> refusesWrites()),
             new RequestMetrics(),
             new RequestMetrics(),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
@@ -188,6 +190,10 @@ public final class Shard {
   /** Returns whether this shard's leaders refuse all writes for lack of space. */
   public boolean refusesWrites() {
     return dispatcher.refusesWrites();
+  }
+
+  public TransactionContext getTransactions() {
+    return context.transactions();
   }
 
   public RequestMetrics getWriteMetrics() {

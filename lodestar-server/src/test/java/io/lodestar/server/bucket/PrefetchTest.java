@@ -20,6 +20,7 @@ import io.lodestar.server.bucket.idempotency.KeyPages;
 import io.lodestar.server.bucket.idempotency.KeyStore;
 import io.lodestar.server.bucket.request.Responder;
 import io.lodestar.server.bucket.session.SessionLimits;
+import io.lodestar.server.bucket.transaction.TransactionContext;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.index.BucketIndex;
@@ -121,6 +122,7 @@ class PrefetchTest {
             () -> SessionLimits.MAX,
             new EvaluationWorkspace(),
             new KeyBudget(memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1), Long.MAX_VALUE),
+            new TransactionContext(loop, new ClusterClock(loop), () -> false),
             writeMetrics,
             new RequestMetrics(),
             Long.MAX_VALUE);

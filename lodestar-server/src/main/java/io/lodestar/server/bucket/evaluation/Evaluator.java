@@ -21,8 +21,17 @@ import org.jspecify.annotations.Nullable;
  * Turns one write into its changes and its result, against the overlay and then the applied rows.
  */
 public final class Evaluator {
-  /** The bucket that a write goes to. All of a shard's buckets of one schema share an evaluator. */
-  public record Target(Overlay overlay, RowSource rows, EntryBuilder entry) {}
+  /**
+   * The bucket that a write goes to. All of a shard's buckets of one schema share an evaluator.
+   *
+   * @param gate null unless the bucket's leader has seen a transaction
+   */
+  public record Target(
+      Overlay overlay, RowSource rows, EntryBuilder entry, @Nullable ChangeGate gate) {
+    public Target(Overlay overlay, RowSource rows, EntryBuilder entry) {
+      this(overlay, rows, entry, null);
+    }
+  }
 
   private final Schema schema;
   private final OperationReader operation;
@@ -43,7 +52,7 @@ public final class Evaluator {
 
   /**
    * Adds the write's changes, all or none, and its result to the entry. Returns false, having added
-   * nothing, if a row must be read from disk first.
+   * nothing, if a row must be read from disk first or the gate has refused a change.
    */
   public boolean evaluate(Target target, byte[] array, int offset, int length) {
     EntryBuilder entry = target.entry();
@@ -62,7 +71,7 @@ public final class Evaluator {
       status = WriteStatus.APPLIED;
       for (int index = 0; status == WriteStatus.APPLIED && operation.next(); index++) {
         batchIndex = count > 1 ? index : -1;
-        status = evaluateOperation(target, firstOffset + index);
+        status = evaluateOperation(target, firstOffset + index, /* isChecked= */ true);
         OperationWriter.checkOperationLength(output.getLength() - outputStart);
       }
       if (status == WriteStatus.APPLIED) {
@@ -91,7 +100,7 @@ public final class Evaluator {
       int prefixLength = WriterCommands.getPrefixLength(array, offset, length);
       operation.wrap(array, offset + prefixLength, length - prefixLength);
       while (operation.next()) {
-        boolean unused = findCurrentRow(target, hashKey());
+        boolean unused = loadCurrentRow(target);
       }
     } catch (IllegalArgumentException | MalformedDataException e) {
       // The write is rejected when its turn comes.
@@ -125,13 +134,26 @@ public final class Evaluator {
     }
   }
 
-  /** Returns null if the row must be read from disk first. */
-  private @Nullable WriteStatus evaluateOperation(Target target, long offset) {
+  OperationReader getOperation() {
+    return operation;
+  }
+
+  /** Returns false if the current operation's row must be read from disk, and starts that. */
+  boolean loadCurrentRow(Target target) {
+    return findCurrentRow(target, hashKey());
+  }
+
+  /**
+   * Returns null if the row must be read from disk first, or if the gate refuses the change.
+   *
+   * @param isChecked whether conditions and the limit of a row's size apply
+   */
+  @Nullable WriteStatus evaluateOperation(Target target, long offset, boolean isChecked) {
     long keyHash = hashKey();
     if (!findCurrentRow(target, keyHash)) {
       return null;
     }
-    if (operation.hasConditions() && !testConditions()) {
+    if (operation.hasConditions() && isChecked && !testConditions()) {
       return WriteStatus.CONDITION_FAILED;
     }
     boolean isDelete = operation.getKind() == OperationWriter.DELETE;
@@ -146,6 +168,7 @@ public final class Evaluator {
     int sizedKeyOffset = output.getLength();
     output.writeSizedBytes(
         operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+    images.setChecksLength(isChecked);
     if (isDelete) {
       output.writeSizedBytes(current.array, current.valueOffset, current.valueLength);
     } else if (operation.getKind() == OperationWriter.UPSERT) {
@@ -154,6 +177,12 @@ public final class Evaluator {
       images.writeUpdate(current, output);
     }
     target.overlay().add(keyHash, offset, isDelete, output.getArray(), sizedKeyOffset);
+    ChangeGate gate = target.gate();
+    if (gate != null
+        && !gate.admitChange(
+            operation.getArray(), operation.getKeyOffset(), operation.getKeyLength())) {
+      return null;
+    }
     target
         .rows()
         .invalidate(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());

@@ -30,6 +30,8 @@ final class ImageWriter {
   private final int[] oldOffsets;
   private final int[] newOffsets;
 
+  private boolean checksLength = true;
+
   ImageWriter(Schema schema, OperationReader operation) {
     this.schema = schema;
     this.operation = operation;
@@ -120,6 +122,11 @@ final class ImageWriter {
     return action == OperationWriter.MAX ? order >= 0 : order <= 0;
   }
 
+  /** A schema change can enlarge a row slightly after a transaction has checked its length. */
+  void setChecksLength(boolean newValue) {
+    checksLength = newValue;
+  }
+
   private void locateCells(byte[] array, int valueOffset, int[] offsets) {
     int storedCount = Bytes.getVarInt(array, valueOffset);
     int bitmapOffset = valueOffset + Bytes.getVarIntLength(storedCount);
@@ -135,7 +142,9 @@ final class ImageWriter {
 
   /** Writes the value's length, slot count and null bitmap, and returns the bitmap's offset. */
   private int writeHeader(int[] offsets, int cellsLength, ByteWriter output) {
-    OperationWriter.checkRowLength(operation.getKeyLength() + headerLength + cellsLength);
+    if (checksLength) {
+      OperationWriter.checkRowLength(operation.getKeyLength() + headerLength + cellsLength);
+    }
     output.writeVarInt(headerLength + cellsLength);
     output.writeVarInt(slotCount);
     int bitmapOffset = output.writeZeros(Bytes.getBitmapLength(slotCount));

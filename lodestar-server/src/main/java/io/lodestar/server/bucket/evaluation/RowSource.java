@@ -10,4 +10,7 @@ public interface RowSource {
 
   /** Reports that the leader has changed the key, so that a copy read earlier is outdated. */
   void invalidate(byte[] key, int keyOffset, int keyLength);
+
+  /** Frees loaded rows if there are too many. Called between two writes. */
+  default void discardExcessRows() {}
 }

@@ -77,7 +77,7 @@ public final class IdempotencyTable implements BucketStateModule {
   @Override
   public int[] getRecordKinds() {
     return IntStream.concat(
-            IntStream.of(Entries.KEY, Entries.KEY_HORIZON, Entries.COMMIT),
+            IntStream.of(Entries.KEY, Entries.TRANSACTION_KEY, Entries.KEY_HORIZON, Entries.COMMIT),
             LegacyKeyReader.listRecordKinds())
         .toArray();
   }
@@ -91,6 +91,10 @@ public final class IdempotencyTable implements BucketStateModule {
         long millis = input.readVarLong();
         addKey(
             entry.getIndex(), KeyResult.readLogged(id, fingerprint, input, entry), millis, millis);
+      }
+      case Entries.TRANSACTION_KEY -> {
+        long millis = input.readVarLong();
+        addKey(entry.getIndex(), KeyResult.read(input), millis, millis);
       }
       case Entries.KEY_HORIZON -> {
         long millis = input.readVarLong();

@@ -7,7 +7,9 @@ import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.request.RequestRefusal;
 import io.lodestar.server.bucket.request.Responder;
@@ -16,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +91,7 @@ public final class KeyOverlay {
       writeResult(responder.getFrame(), batch, result);
       responder.finishBatch(batch);
     } else {
-      waitersById.put(id, new ArrayList<>(0));
+      holdKey(id);
       return Admission.NEW;
     }
     return Admission.ANSWERED;
@@ -106,7 +109,24 @@ public final class KeyOverlay {
         responder.getResultFrame(),
         batch,
         requireNonNull(table.findRecentResult(batch.sessionId())));
-    requireNonNull(waitersById.remove(batch.sessionId())).forEach(Runnable::run);
+    releaseKey(batch.sessionId());
+  }
+
+  /** Makes the attempts with key {@code id} wait until {@link #releaseKey}. */
+  public void holdKey(long id) {
+    waitersById.put(id, new ArrayList<>(0));
+  }
+
+  /** Resumes the attempts that wait for a key, which either has its result now or stays unused. */
+  public void releaseKey(long id) {
+    requireNonNull(waitersById.remove(id)).forEach(Runnable::run);
+  }
+
+  /** Logs the result of a held key whose transaction has several parts. */
+  public void logTransactionResult(KeyResult result, long creationMillis) {
+    entry.getRecords().writeByte(Entries.TRANSACTION_KEY);
+    entry.getRecords().writeVarLong(creationMillis);
+    result.write(entry.getRecords());
   }
 
   /** Lets a survivor keep the results of the applied keys even if history replaces its log. */
@@ -219,6 +239,13 @@ public final class KeyOverlay {
   }
 
   private static void writeResult(ByteWriter frame, WriteRequestBatch batch, KeyResult result) {
+    if (result.status() == WriteStatus.APPLIED && batch.isTransaction()) {
+      Responses.writeTransactionResult(
+          frame,
+          batch.tag(),
+          Objects.requireNonNullElseGet(result.partOffsets(), () -> new long[] {result.offset()}));
+      return;
+    }
     Responses.writeWriteResult(
         frame, batch.tag(), 0, requireNonNull(result.status()), result.offset(), result.error());
   }

@@ -16,18 +16,40 @@ import org.jspecify.annotations.Nullable;
  * @param status null if the outcome is unknown
  * @param isCommitted whether the original write is known to be committed, whatever the record's
  *     entry index says. Only releases up to 0.3.0 set it for a known outcome.
+ * @param partOffsets null unless it is an applied transaction of several parts: their first offsets
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record KeyResult(
     long id,
     long fingerprint,
     @Nullable WriteStatus status,
     long offset,
     String error,
-    boolean isCommitted) {
+    boolean isCommitted,
+    long @Nullable [] partOffsets) {
   private static final int STATUS_MASK = 3;
   private static final int KNOWN_FLAG = 4;
   private static final int COMMITTED_FLAG = 8;
   private static final int OFFSET_SHIFT = 4;
+
+  /** In the place of the status and {@link #KNOWN_FLAG}: applied, and the parts' offsets follow. */
+  private static final int TRANSACTION_CODE = 1;
+
+  public KeyResult(
+      long id,
+      long fingerprint,
+      @Nullable WriteStatus status,
+      long offset,
+      String error,
+      boolean isCommitted) {
+    this(id, fingerprint, status, offset, error, isCommitted, null);
+  }
+
+  /** {@code offset} is that of the part in the key's own bucket. */
+  public static KeyResult ofTransaction(
+      long id, long fingerprint, long offset, long[] partOffsets) {
+    return new KeyResult(id, fingerprint, WriteStatus.APPLIED, offset, "", false, partOffsets);
+  }
 
   public static KeyResult ofUnknownOutcome(long id, long fingerprint) {
     return new KeyResult(id, fingerprint, null, 0, "", true);
@@ -40,6 +62,11 @@ public record KeyResult(
   public void write(ByteWriter output) {
     output.writeLong(id);
     output.writeLong(fingerprint);
+    if (partOffsets != null) {
+      output.writeVarLong(offset << OFFSET_SHIFT | TRANSACTION_CODE);
+      output.writeVarLongs(partOffsets);
+      return;
+    }
     output.writeVarLong(
         offset << OFFSET_SHIFT
             | (isCommitted ? COMMITTED_FLAG : 0)
@@ -53,6 +80,9 @@ public record KeyResult(
     long id = input.readLong();
     long fingerprint = input.readLong();
     long packed = input.readVarLong();
+    if ((packed & (KNOWN_FLAG | STATUS_MASK)) == TRANSACTION_CODE) {
+      return ofTransaction(id, fingerprint, packed >>> OFFSET_SHIFT, input.readVarLongs());
+    }
     WriteStatus status =
         (packed & KNOWN_FLAG) == 0 ? null : WriteStatus.fromCode((int) packed & STATUS_MASK);
     String error = status == WriteStatus.REJECTED ? input.readString() : "";

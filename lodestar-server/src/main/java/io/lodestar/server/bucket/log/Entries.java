@@ -42,6 +42,7 @@ import java.util.zip.CRC32C;
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
  *      WRITER_TOKEN, WRITER_CHANGES, WRITER_CHECKPOINT  a {@code WriterRecord}
+ *      PREPARE to DISMISSAL  see docs/formats/transactions.md
  * </pre>
  *
  * Only entries up to format version 5 have the kinds named LEGACY, which docs/formats/bucket.md
@@ -53,7 +54,7 @@ public final class Entries {
   public static final int HEADER_LENGTH = 33;
 
   /** Exceeds every record kind. */
-  public static final int KIND_COUNT = 32;
+  public static final int KIND_COUNT = 64;
 
   public static final int SESSION = 1;
   public static final int RESULT = 2;
@@ -78,6 +79,14 @@ public final class Entries {
   public static final int WRITER_CHANGES = 21;
   public static final int WRITER_CHECKPOINT = 22;
   public static final int TERM = 26;
+  public static final int PREPARE = 32;
+  public static final int RESOLUTION = 33;
+  public static final int RELEASE = 34;
+  public static final int DECISION = 35;
+  public static final int COMPLETION = 36;
+  public static final int TRANSACTION_KEY = 37;
+  public static final int CUT_NUMBER = 38;
+  public static final int DISMISSAL = 39;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
   public static final int OPERATION_FLAG = 4;

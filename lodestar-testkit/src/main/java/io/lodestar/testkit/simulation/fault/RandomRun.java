@@ -53,6 +53,9 @@ public final class RandomRun {
 
   /** Runs {@code seed}, and throws {@link AssertionError} if a promise or liveness is violated. */
   public static Summary run(long seed) {
+    if (seed >= TransactionRun.FIRST_SEED) {
+      return TransactionRun.run(seed);
+    }
     var simulation = new Simulation(seed);
     SplittableRandom random = simulation.getRandom();
     simulation
@@ -244,7 +247,7 @@ public final class RandomRun {
         simulation.getFingerprint());
   }
 
-  private static Map<String, String> drawSettings(RandomGenerator random) {
+  static Map<String, String> drawSettings(RandomGenerator random) {
     Map<String, String> settings = new TreeMap<>();
     settings.put("shards", pick(random, "1", "1", "2"));
     settings.put("index.memory", "512KiB");
@@ -281,7 +284,7 @@ public final class RandomRun {
   }
 
   @SafeVarargs
-  private static <T> T pick(RandomGenerator random, T... choices) {
+  static <T> T pick(RandomGenerator random, T... choices) {
     return choices[random.nextInt(choices.length)];
   }
 }

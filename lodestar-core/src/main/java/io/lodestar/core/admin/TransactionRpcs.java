@@ -1,0 +1,56 @@
+package io.lodestar.core.admin;
+
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import java.util.List;
+
+/** The calls by which an operator sees and ends unfinished transactions. Each shard serves them. */
+public final class TransactionRpcs {
+  /** Lists, for the buckets that the shard leads, those that are old or need an operator. */
+  public static final RpcMethod<ListTransactions, TransactionList> LIST_TRANSACTIONS =
+      RpcMethod.of(
+          "admin.listTransactions",
+          ListTransactions.class,
+          TransactionList.class,
+          Permission.ADMIN);
+
+  /** Has no effect on an attempt that can still end by itself. It does not wait for a commit. */
+  public static final RpcMethod<ResolveTransaction, Empty> RESOLVE_TRANSACTION =
+      RpcMethod.of(
+          "admin.resolveTransaction", ResolveTransaction.class, Empty.class, Permission.ADMIN);
+
+  /** What a transaction is doing in one bucket. */
+  public enum State {
+    /** The bucket coordinates it, and has not decided. */
+    UNDECIDED,
+    /** The bucket coordinates it, and waits for the resolutions. */
+    COMMITTING,
+    /** The bucket holds rows for it. */
+    PREPARED,
+    /** Like {@link #PREPARED}, but the coordinator may have lost the decision. */
+    IN_DOUBT,
+    /** The bucket has applied its part, and the coordinator may have lost the decision. */
+    APPLIED,
+    /** It may be committed elsewhere, and this bucket may have lost its part. */
+    INCOMPLETE
+  }
+
+  /**
+   * One role of a bucket in a transaction.
+   *
+   * @param ageMillis 0 if it is unknown
+   * @param detail the rows that it holds, the buckets for which it waits, or its offset
+   */
+  public record PendingTransaction(
+      String id, State state, String table, int bucket, long ageMillis, String detail) {}
+
+  public record ListTransactions(long minAgeMillis) {}
+
+  public record TransactionList(List<PendingTransaction> transactions) {}
+
+  /** Commits or aborts a part in doubt, and forgets one that is applied or incomplete. */
+  public record ResolveTransaction(String id, boolean isCommit) {}
+
+  private TransactionRpcs() {}
+}

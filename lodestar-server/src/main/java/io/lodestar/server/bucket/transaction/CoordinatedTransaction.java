@@ -1,0 +1,90 @@
+package io.lodestar.server.bucket.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.protocol.TransactionPart;
+import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.server.bucket.request.Responder;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction at its coordinator's leader, through all of its attempts. */
+final class CoordinatedTransaction {
+  enum Phase {
+    BACKING_OFF,
+    PROBING,
+    PREPARING,
+    /** The decision is being logged. */
+    DECIDING,
+    COMMITTING,
+    /** The result is being logged. */
+    ENDING
+  }
+
+  /** The client's request. */
+  static final class Request {
+    final WriteRequestBatch batch;
+    final List<TransactionPart> parts;
+    final Seniority seniority;
+    Responder responder;
+
+    Request(
+        Responder responder,
+        WriteRequestBatch batch,
+        List<TransactionPart> parts,
+        Seniority seniority) {
+      this.responder = responder;
+      this.batch = batch;
+      this.parts = parts;
+      this.seniority = seniority;
+    }
+  }
+
+  /** Ascending. The other arrays and sets use its indexes. */
+  final long[] groupIds;
+
+  final long[] prepareIndexes;
+  final long[] offsets;
+  final long startNanos;
+
+  /** The parts whose answers the current phase lacks. */
+  final BitSet awaitedParts = new BitSet();
+
+  /** The parts that have had a conflict or a timeout. A retry probes them before it prepares. */
+  final BitSet suspectParts = new BitSet();
+
+  /** Null once it is answered, or if an earlier leader has logged the decision. */
+  @Nullable Request request;
+
+  @Nullable CommitDecision decision;
+  AttemptId attempt;
+  Phase phase = Phase.BACKING_OFF;
+  long cutNumber;
+  long phaseStartNanos;
+  long nextRepetitionNanos;
+  int timeoutCount;
+
+  CoordinatedTransaction(AttemptId attempt, long[] groupIds, long startNanos) {
+    this.attempt = attempt;
+    this.groupIds = groupIds;
+    this.startNanos = startNanos;
+    prepareIndexes = new long[groupIds.length];
+    offsets = new long[groupIds.length];
+  }
+
+  Request getRequest() {
+    return requireNonNull(request);
+  }
+
+  boolean isUndecided() {
+    return phase == Phase.BACKING_OFF || phase == Phase.PROBING || phase == Phase.PREPARING;
+  }
+
+  /** Returns the part of {@code groupId} if its answer is awaited, and otherwise -1. */
+  int findAwaitedPart(long groupId) {
+    int part = Arrays.binarySearch(groupIds, groupId);
+    return part >= 0 && awaitedParts.get(part) ? part : -1;
+  }
+}

@@ -1,0 +1,63 @@
+package io.lodestar.server.bucket.transaction;
+
+import java.util.List;
+
+/** One attempt at a participant's leader, from the arrival of its prepare until its release. */
+final class Participation {
+  enum Phase {
+    /** The prepare or probe waits for its evaluation. */
+    QUEUED,
+    PREPARING,
+    PREPARED,
+    /** The commit has arrived, and waits for its evaluation. */
+    COMMITTED,
+    RESOLVING,
+    RESOLVED,
+    ENDED
+  }
+
+  private static final byte[] NO_WRITE = new byte[0];
+
+  final AttemptId attempt;
+
+  /** The owner is unknown, and 0, if an earlier leader has logged the prepare. */
+  final Seniority seniority;
+
+  final long startNanos;
+  Phase phase;
+  byte[] write;
+  boolean isProbe;
+  boolean isPrefetched;
+  boolean isInDoubt;
+  List<ReservationTable.Intent> intents = List.of();
+  long prepareIndex;
+  long cutNumber;
+  long offset;
+  long nextQueryNanos;
+
+  Participation(
+      AttemptId attempt, Seniority seniority, Phase phase, byte[] write, long startNanos) {
+    this.attempt = attempt;
+    this.seniority = seniority;
+    this.phase = phase;
+    this.write = write;
+    this.startNanos = startNanos;
+    nextQueryNanos = startNanos;
+  }
+
+  static Participation ofResolution(AttemptId attempt, long offset, long nowNanos) {
+    var resolved =
+        new Participation(attempt, new Seniority(0, 0), Phase.RESOLVED, NO_WRITE, nowNanos);
+    resolved.offset = offset;
+    return resolved;
+  }
+
+  boolean holdsRows() {
+    return phase == Phase.PREPARING || phase == Phase.PREPARED || phase == Phase.COMMITTED;
+  }
+
+  void discardWrite() {
+    write = NO_WRITE;
+    intents = List.of();
+  }
+}

@@ -1,0 +1,362 @@
+package io.lodestar.server.bucket.transaction;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import io.lodestar.core.protocol.OperationReader;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.evaluation.ChangeGate;
+import io.lodestar.server.bucket.evaluation.PartEvaluator;
+import io.lodestar.server.bucket.evaluation.RowImage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of the rows that prepares hold, its own unapplied ones included. A row has one
+ * exclusive lock, or any number of {@link SharedIncrement}s whose guards hold under all outcomes.
+ *
+ * <p>A transaction or write that meets a conflict leaves a <em>claim</em>, which younger
+ * transactions treat as a prepare. Claims only prevent starvation, so they are not logged.
+ */
+final class ReservationTable implements ChangeGate {
+  static final int NO_CONFLICT = -1;
+
+  private static final long CLAIM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A row whose holders have not changed for this long probably waits for a failover. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The oldest claims suffice for progress, and each costs every prepare on its row. */
+  private static final int MAX_CLAIMS_PER_ROW = 32;
+
+  /** Bounds the work of a check. Equal increments count once. */
+  private static final int MAX_DISTINCT_INCREMENTS_PER_ROW = 512;
+
+  /** Bounds the changes of a resolution, whose rows may have grown since the prepare. */
+  private static final int MAX_SHARED_ROW_BYTES = 32 << 10;
+
+  /** What a part needs of one row. {@code increment} is null for an exclusive lock. */
+  record Intent(ByteBuffer key, @Nullable SharedIncrement increment) {}
+
+  private record Claim(Claimant claimant, @Nullable SharedIncrement increment) {}
+
+  private static final class Claimant {
+    final Seniority seniority;
+    final List<ReservedRow> rows = new ArrayList<>(1);
+    long expiryNanos;
+
+    /** While it has a prepare, that stands for its claims. */
+    int prepareCount;
+
+    Claimant(Seniority seniority) {
+      this.seniority = seniority;
+    }
+  }
+
+  private static final class ReservedRow {
+    final ByteBuffer key;
+    final Multiset<SharedIncrement> increments = LinkedHashMultiset.create(1);
+
+    /** Oldest first. */
+    final List<Claim> claims = new ArrayList<>(0);
+
+    /** The sessions and idempotency keys whose writes wait for a release. */
+    @Nullable LongSet waitingOwnerIds;
+
+    int lockCount;
+    long progressNanos;
+
+    ReservedRow(ByteBuffer key) {
+      this.key = key;
+    }
+
+    boolean isHeld() {
+      return lockCount > 0 || !increments.isEmpty();
+    }
+  }
+
+  private final LeaderScope scope;
+  private final Map<ByteBuffer, ReservedRow> rows = new HashMap<>();
+  private final Long2ObjectMap<Claimant> claimants = new Long2ObjectLinkedOpenHashMap<>(0);
+  private final RowImage image = new RowImage();
+  private OperationReader operation;
+  private RowReader rowReader;
+
+  /** The row of the change that {@link #admitChange} has just refused. */
+  private @Nullable ReservedRow blockingRow;
+
+  ReservationTable(LeaderScope scope) {
+    this.scope = scope;
+    operation = new OperationReader(scope.getSchema());
+    rowReader = new RowReader(scope.getSchema());
+  }
+
+  boolean isEmpty() {
+    return rows.isEmpty();
+  }
+
+  /** Forgets all rows after a schema change. The caller reserves those of its prepares again. */
+  void reset() {
+    rows.clear();
+    claimants.clear();
+    operation = new OperationReader(scope.getSchema());
+    rowReader = new RowReader(scope.getSchema());
+  }
+
+  /** Returns one intent for each row of a valid part. */
+  List<Intent> listIntents(byte[] write) {
+    Map<ByteBuffer, Intent> intents = new LinkedHashMap<>(2);
+    for (operation.wrap(write, 0, write.length); operation.next(); ) {
+      Intent intent =
+          intents.computeIfAbsent(copyKey(), key -> new Intent(key, SharedIncrement.createEmpty()));
+      SharedIncrement increment = intent.increment();
+      if (increment != null && !increment.tryAddOperation(scope.getSchema(), operation)) {
+        intents.put(intent.key(), new Intent(intent.key(), null));
+      }
+    }
+    operation.releaseInput();
+    return List.copyOf(intents.values());
+  }
+
+  /** Returns whether a part's failure on the current rows holds whatever the pending outcomes. */
+  boolean isFailureCertain(byte[] write, PartEvaluator.Verdict failure, List<Intent> intents) {
+    operation.wrap(write, 0, write.length);
+    for (int index = 0; index <= failure.operationIndex(); index++) {
+      checkState(operation.next(), "the part has no operation %s", index);
+    }
+    ByteBuffer key = copyKey();
+    operation.releaseInput();
+    ReservedRow row = rows.get(key);
+    if (row == null || !row.isHeld()) {
+      return true;
+    }
+    SharedIncrement increment =
+        intents.stream()
+            .filter(intent -> intent.key().equals(key))
+            .findAny()
+            .map(Intent::increment)
+            .orElse(null);
+    return failure.status() == WriteStatus.CONDITION_FAILED
+        && increment != null
+        && row.lockCount == 0
+        && wrapSharedRow(key)
+        && new IncrementOutcomes(rowReader, row.increments).isCertainToFail(increment);
+  }
+
+  /**
+   * Claims each row on which a part conflicts, and renews its earlier claims.
+   *
+   * @return {@link #NO_CONFLICT}, or the rank for {@link TransactionMessage.Conflict}
+   */
+  int claimConflictingRows(List<Intent> intents, Seniority seniority, long nowNanos) {
+    renewClaims(seniority.ownerId(), nowNanos);
+    int rank = NO_CONFLICT;
+    for (Intent intent : intents) {
+      ReservedRow row = rows.get(intent.key());
+      if (row == null || isCompatible(row, intent.increment(), seniority)) {
+        continue;
+      }
+      if (row.isHeld() && nowNanos - row.progressNanos > STALL_NANOS) {
+        removeClaims(seniority.ownerId());
+        return TransactionMessage.Conflict.STALLED;
+      }
+      rank = Math.max(rank, addClaim(row, intent.increment(), seniority, nowNanos));
+    }
+    return rank;
+  }
+
+  void reserveRows(List<Intent> intents, long ownerId, long nowNanos) {
+    for (Intent intent : intents) {
+      ReservedRow row = rows.computeIfAbsent(intent.key(), ReservedRow::new);
+      if (!row.isHeld()) {
+        row.progressNanos = nowNanos;
+      }
+      if (intent.increment() == null) {
+        row.lockCount++;
+      } else {
+        row.increments.add(intent.increment());
+      }
+    }
+    Claimant claimant = claimants.get(ownerId);
+    if (claimant != null) {
+      claimant.prepareCount++;
+    }
+  }
+
+  /** Undoes {@link #reserveRows}, and resumes the writes that wait for these rows. */
+  void releaseRows(List<Intent> intents, long ownerId, long nowNanos) {
+    Claimant claimant = claimants.get(ownerId);
+    if (claimant != null && claimant.prepareCount > 0) {
+      claimant.prepareCount--;
+      claimant.expiryNanos = nowNanos + CLAIM_TIMEOUT_NANOS;
+    }
+    for (Intent intent : intents) {
+      ReservedRow row = requireNonNull(rows.get(intent.key()));
+      if (intent.increment() == null) {
+        row.lockCount--;
+      } else {
+        checkState(row.increments.remove(intent.increment()), "the increment is not reserved");
+      }
+      row.progressNanos = nowNanos;
+      if (row.waitingOwnerIds != null) {
+        row.waitingOwnerIds.forEach((long id) -> scope.leader().resumeWrites(id));
+        row.waitingOwnerIds = null;
+      }
+      removeIfUnused(row);
+    }
+  }
+
+  @Override
+  public boolean admitChange(byte[] key, int keyOffset, int keyLength) {
+    ReservedRow row = rows.isEmpty() ? null : rows.get(ByteBuffer.wrap(key, keyOffset, keyLength));
+    if (row == null || !row.isHeld() || (row.lockCount == 0 && isSafe(row.key, row.increments))) {
+      return true;
+    }
+    blockingRow = row;
+    return false;
+  }
+
+  boolean hasRefusedChange() {
+    return blockingRow != null;
+  }
+
+  /** Makes the write whose change was just refused wait for its row, and claims that. */
+  void awaitBlockingRow(Seniority seniority, long nowNanos) {
+    ReservedRow row = requireNonNull(blockingRow);
+    blockingRow = null;
+    if (row.waitingOwnerIds == null) {
+      row.waitingOwnerIds = new LongLinkedOpenHashSet(2);
+    }
+    row.waitingOwnerIds.add(seniority.ownerId());
+    renewClaims(seniority.ownerId(), nowNanos);
+    int unused = addClaim(row, null, seniority, nowNanos);
+  }
+
+  void removeClaims(long ownerId) {
+    Claimant claimant = claimants.remove(ownerId);
+    if (claimant != null) {
+      for (ReservedRow row : claimant.rows) {
+        row.claims.removeIf(claim -> claim.claimant().equals(claimant));
+        removeIfUnused(row);
+      }
+    }
+  }
+
+  void expireClaims(long nowNanos) {
+    for (Claimant claimant : List.copyOf(claimants.values())) {
+      if (claimant.prepareCount == 0 && nowNanos - claimant.expiryNanos >= 0) {
+        removeClaims(claimant.seniority.ownerId());
+      }
+    }
+  }
+
+  private boolean isCompatible(
+      ReservedRow row, @Nullable SharedIncrement increment, Seniority seniority) {
+    List<SharedIncrement> additions = new ArrayList<>(1);
+    for (Claim claim : row.claims) {
+      Claimant claimant = claim.claimant();
+      if (claimant.prepareCount == 0
+          && claimant.seniority.ownerId() != seniority.ownerId()
+          && claimant.seniority.isOlderThan(seniority)) {
+        if (claim.increment() == null) {
+          return false;
+        }
+        additions.add(claim.increment());
+      }
+    }
+    if (!row.isHeld() && additions.isEmpty()) {
+      return true;
+    }
+    if (increment == null
+        || row.lockCount > 0
+        || row.increments.elementSet().size() >= MAX_DISTINCT_INCREMENTS_PER_ROW) {
+      return false;
+    }
+    additions.add(increment);
+    row.increments.addAll(additions);
+    boolean isSafe = isSafe(row.key, row.increments);
+    additions.forEach(row.increments::remove);
+    return isSafe;
+  }
+
+  private boolean isSafe(ByteBuffer key, Multiset<SharedIncrement> increments) {
+    return wrapSharedRow(key) && new IncrementOutcomes(rowReader, increments).areAllGuardsSafe();
+  }
+
+  /** Points {@link #rowReader} at the current row, or returns false if that cannot be shared. */
+  @SuppressWarnings("ByteBufferBackingArray") // copyKey wraps a whole array.
+  private boolean wrapSharedRow(ByteBuffer keyBuffer) {
+    byte[] key = keyBuffer.array();
+    boolean isLoaded =
+        scope.overlay().find(Schema.hashKey(key, 0, key.length), key, 0, key.length, image)
+            || scope.rows().find(key, 0, key.length, image);
+    if (!isLoaded || image.version == RowImage.ABSENT || image.valueLength > MAX_SHARED_ROW_BYTES) {
+      return false;
+    }
+    rowReader.wrapKey(key, 0, key.length);
+    rowReader.wrapValue(image.array, image.valueOffset);
+    return true;
+  }
+
+  /** Returns the number of older claims. */
+  private int addClaim(
+      ReservedRow row, @Nullable SharedIncrement increment, Seniority seniority, long nowNanos) {
+    int rank = 0;
+    for (; rank < row.claims.size(); rank++) {
+      Seniority other = row.claims.get(rank).claimant().seniority;
+      if (other.ownerId() == seniority.ownerId()) {
+        return rank;
+      } else if (!other.isOlderThan(seniority)) {
+        break;
+      }
+    }
+    if (rank == MAX_CLAIMS_PER_ROW) {
+      return rank;
+    }
+    Claimant claimant =
+        claimants.computeIfAbsent(seniority.ownerId(), _ -> new Claimant(seniority));
+    claimant.expiryNanos = nowNanos + CLAIM_TIMEOUT_NANOS;
+    if (!claimant.rows.contains(row)) {
+      claimant.rows.add(row);
+      row.claims.add(rank, new Claim(claimant, increment));
+      if (row.claims.size() > MAX_CLAIMS_PER_ROW) {
+        row.claims.removeLast().claimant().rows.remove(row);
+      }
+    }
+    return rank;
+  }
+
+  private void renewClaims(long ownerId, long nowNanos) {
+    Claimant claimant = claimants.get(ownerId);
+    if (claimant != null) {
+      claimant.expiryNanos = nowNanos + CLAIM_TIMEOUT_NANOS;
+    }
+  }
+
+  private void removeIfUnused(ReservedRow row) {
+    if (!row.isHeld() && row.claims.isEmpty()) {
+      rows.remove(row.key);
+    }
+  }
+
+  private ByteBuffer copyKey() {
+    int offset = operation.getKeyOffset();
+    return ByteBuffer.wrap(
+        Arrays.copyOfRange(operation.getArray(), offset, offset + operation.getKeyLength()));
+  }
+}

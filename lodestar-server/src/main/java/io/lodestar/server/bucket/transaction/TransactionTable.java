@@ -1,0 +1,267 @@
+package io.lodestar.server.bucket.transaction;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.server.bucket.log.AppliedEntry;
+import io.lodestar.server.bucket.log.BucketStateModule;
+import io.lodestar.server.bucket.log.Entries;
+import io.lodestar.server.bucket.log.EpochStart;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The committed state of a bucket's unfinished transactions, and its records. A participant keeps a
+ * prepare until its resolution, and then the offset until its release, because a coordinator's next
+ * leader may ask for it again.
+ */
+public final class TransactionTable implements BucketStateModule {
+  private static final int MAX_INCOMPLETE_COUNT = 10_000;
+
+  private final Map<AttemptId, PreparedPart> prepares = new LinkedHashMap<>();
+  private final Map<AttemptId, Long> resolvedOffsets = new LinkedHashMap<>();
+  private final Map<AttemptId, CommitDecision> decisions = new LinkedHashMap<>();
+
+  /** For the operator: the buckets that may lack their part of a transaction. 0 is this bucket. */
+  private final Map<AttemptId, long[]> incompleteAttempts = new LinkedHashMap<>();
+
+  private long cutNumber;
+
+  /** The greatest cut number of a resolution. The current rows belong to no lower cut. */
+  private long resolvedCutNumber;
+
+  private int epoch;
+
+  /** The last epoch that started with a possible loss of entries, or 0. */
+  private int lossEpoch;
+
+  /** The entry that started {@link #lossEpoch}. */
+  private long lossIndex;
+
+  private boolean hasEverPrepared;
+
+  public boolean hasEverPrepared() {
+    return hasEverPrepared;
+  }
+
+  /** Returns whether a new leader has transactions to continue. */
+  public boolean hasUnfinishedAttempts() {
+    return !prepares.isEmpty() || !resolvedOffsets.isEmpty() || !decisions.isEmpty();
+  }
+
+  public boolean hasIncompleteAttempts() {
+    return !incompleteAttempts.isEmpty();
+  }
+
+  Map<AttemptId, PreparedPart> getPrepares() {
+    return prepares;
+  }
+
+  Map<AttemptId, Long> getResolvedOffsets() {
+    return resolvedOffsets;
+  }
+
+  Map<AttemptId, CommitDecision> getDecisions() {
+    return decisions;
+  }
+
+  Map<AttemptId, long[]> getIncompleteAttempts() {
+    return incompleteAttempts;
+  }
+
+  long getCutNumber() {
+    return cutNumber;
+  }
+
+  long getResolvedCutNumber() {
+    return resolvedCutNumber;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns whether this coordinator may have lost a decision for {@code attempt}. */
+  boolean mayLackDecision(AttemptId attempt) {
+    return attempt.epoch() < lossEpoch || attempt.epoch() > epoch;
+  }
+
+  static void logPrepare(ByteWriter records, AttemptId attempt, long cutNumber, byte[] write) {
+    startRecord(records, Entries.PREPARE, attempt);
+    records.writeVarLong(cutNumber);
+    records.writeSizedBytes(write);
+  }
+
+  static void logResolution(ByteWriter records, AttemptId attempt, long cutNumber, long offset) {
+    startRecord(records, Entries.RESOLUTION, attempt);
+    records.writeVarLong(cutNumber);
+    records.writeVarLong(offset + 1);
+  }
+
+  static void logRelease(ByteWriter records, AttemptId attempt) {
+    startRecord(records, Entries.RELEASE, attempt);
+  }
+
+  static void logDecision(ByteWriter records, AttemptId attempt, CommitDecision decision) {
+    startRecord(records, Entries.DECISION, attempt);
+    decision.write(records);
+  }
+
+  static void logCompletion(ByteWriter records, AttemptId attempt, long[] lostGroupIds) {
+    startRecord(records, Entries.COMPLETION, attempt);
+    records.writeVarLongs(lostGroupIds);
+  }
+
+  static void logDismissal(ByteWriter records, AttemptId attempt) {
+    startRecord(records, Entries.DISMISSAL, attempt);
+  }
+
+  static void logCutNumber(ByteWriter records, long cutNumber) {
+    records.writeByte(Entries.CUT_NUMBER);
+    records.writeVarLong(cutNumber);
+  }
+
+  @Override
+  public int[] getRecordKinds() {
+    return new int[] {
+      Entries.PREPARE,
+      Entries.RESOLUTION,
+      Entries.RELEASE,
+      Entries.DECISION,
+      Entries.COMPLETION,
+      Entries.DISMISSAL,
+      Entries.CUT_NUMBER
+    };
+  }
+
+  @Override
+  public void applyRecord(int kind, ByteReader input, AppliedEntry entry) {
+    if (kind == Entries.CUT_NUMBER) {
+      cutNumber = Math.max(cutNumber, input.readVarLong());
+      return;
+    }
+    AttemptId attempt = AttemptId.read(input);
+    switch (kind) {
+      case Entries.PREPARE -> applyPrepare(attempt, input, entry);
+      case Entries.RESOLUTION -> {
+        checkState(prepares.remove(attempt) != null, "attempt %s is not prepared", attempt);
+        resolvedCutNumber = Math.max(resolvedCutNumber, input.readVarLong());
+        cutNumber = Math.max(cutNumber, resolvedCutNumber);
+        resolvedOffsets.put(attempt, input.readVarLong() - 1);
+      }
+      case Entries.RELEASE -> {
+        PreparedPart part =
+            resolvedOffsets.remove(attempt) == null ? prepares.remove(attempt) : null;
+        // The coordinator may have completed with a resolution that was lost here.
+        if (part != null && part.logIndex() < lossIndex) {
+          addIncompleteAttempt(attempt, new long[] {0});
+        }
+      }
+      case Entries.DECISION -> decisions.put(attempt, CommitDecision.read(input));
+      case Entries.COMPLETION -> {
+        checkState(decisions.remove(attempt) != null, "attempt %s has no decision", attempt);
+        long[] lostGroupIds = input.readVarLongs();
+        if (lostGroupIds.length > 0) {
+          addIncompleteAttempt(attempt, lostGroupIds);
+        }
+      }
+      case Entries.DISMISSAL -> incompleteAttempts.remove(attempt);
+      default -> throw new AssertionError("transactions have no record of kind " + kind);
+    }
+  }
+
+  /** If history replaces the log, it may hold the changes of a prepare, which must not repeat. */
+  @Override
+  public void startEpoch(EpochStart start, AppliedEntry entry) {
+    if (start.mayLackEntries() || !start.keepsLog() || start.replacesChanges()) {
+      lossEpoch = start.number();
+      lossIndex = entry.getIndex();
+    }
+    epoch = start.number();
+    if (!start.keepsLog()) {
+      prepares.keySet().forEach(attempt -> addIncompleteAttempt(attempt, new long[] {0}));
+      prepares.clear();
+      resolvedOffsets.replaceAll(
+          (attempt, offset) -> {
+            if (offset < start.historyEndOffset()) {
+              return offset;
+            }
+            addIncompleteAttempt(attempt, new long[] {0});
+            return TransactionMessage.Resolved.LOST;
+          });
+    }
+  }
+
+  @Override
+  public void writeSnapshot(ByteWriter output) {
+    output.writeVarLong(cutNumber);
+    output.writeVarLong(resolvedCutNumber);
+    output.writeVarInt(epoch);
+    output.writeVarInt(lossEpoch);
+    output.writeVarLong(lossIndex);
+    output.writeBoolean(hasEverPrepared);
+    writeMap(output, prepares, part -> part.write(output));
+    writeMap(output, resolvedOffsets, offset -> output.writeVarLong(offset + 1));
+    writeMap(output, decisions, decision -> decision.write(output));
+    writeMap(output, incompleteAttempts, output::writeVarLongs);
+  }
+
+  @Override
+  public void readSnapshot(ByteReader input, int stateVersion) {
+    if (stateVersion < 6) {
+      return;
+    }
+    cutNumber = input.readVarLong();
+    resolvedCutNumber = input.readVarLong();
+    epoch = input.readVarInt();
+    lossEpoch = input.readVarInt();
+    lossIndex = input.readVarLong();
+    hasEverPrepared = input.readBoolean();
+    readMap(input, prepares, PreparedPart::read);
+    readMap(input, resolvedOffsets, reader -> reader.readVarLong() - 1);
+    readMap(input, decisions, CommitDecision::read);
+    readMap(input, incompleteAttempts, ByteReader::readVarLongs);
+  }
+
+  private void applyPrepare(AttemptId attempt, ByteReader input, AppliedEntry entry) {
+    var part =
+        new PreparedPart(
+            entry.getIndex(),
+            entry.position().timestampMicros(),
+            input.readVarLong(),
+            input.readSizedBytes());
+    checkState(prepares.put(attempt, part) == null, "attempt %s is prepared twice", attempt);
+    cutNumber = Math.max(cutNumber, part.cutNumber());
+    hasEverPrepared = true;
+  }
+
+  private void addIncompleteAttempt(AttemptId attempt, long[] groupIds) {
+    if (incompleteAttempts.size() < MAX_INCOMPLETE_COUNT) {
+      incompleteAttempts.put(attempt, groupIds);
+    }
+  }
+
+  private static void startRecord(ByteWriter records, int kind, AttemptId attempt) {
+    records.writeByte(kind);
+    attempt.write(records);
+  }
+
+  private static <V> void writeMap(ByteWriter output, Map<AttemptId, V> map, Consumer<V> writer) {
+    output.writeVarInt(map.size());
+    map.forEach(
+        (attempt, value) -> {
+          attempt.write(output);
+          writer.accept(value);
+        });
+  }
+
+  private static <V> void readMap(
+      ByteReader input, Map<AttemptId, V> map, Function<ByteReader, V> reader) {
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      map.put(AttemptId.read(input), reader.apply(input));
+    }
+  }
+}
