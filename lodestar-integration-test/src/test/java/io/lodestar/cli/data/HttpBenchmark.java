@@ -1,8 +1,10 @@
 package io.lodestar.cli.data;
 
+import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -48,6 +50,7 @@ class HttpBenchmark {
   private static final int KEY_COUNT = 200_000;
   private static final int WRITES_PER_SECOND = 20_000;
   private static final int THREAD_COUNT = 12;
+  private static final int CALLER_COUNT = 24;
   private static final int LOOKUP_PAIRS_PER_THREAD_SECOND = 250;
   private static final Duration RUN_DURATION = Duration.ofSeconds(12);
   private static final int WARM_UP_COUNT = 2;
@@ -63,15 +66,7 @@ class HttpBenchmark {
         Lodestar client = Lodestar.connectToCluster(cluster.getServers());
         Lodestar writer = Lodestar.connectToCluster(cluster.getServers());
         ExecutorService threads = Executors.newCachedThreadPool()) {
-      Table table =
-          client.createTable(
-              TableSpec.of("timing", Schema.parse("id BIGINT, value STRING", "id"))
-                  .withBucketCount(48));
-      IntStream.range(0, KEY_COUNT)
-          .mapToObj(id -> table.writeAsync(createUpsert(id)))
-          .toList()
-          .forEach(CompletableFuture::join);
-
+      Table table = createTable(client);
       for (int run = 1 - WARM_UP_COUNT; run <= REPETITION_COUNT; run++) {
         List<Future<?>> readers = new ArrayList<>();
         for (int thread = 0; thread < THREAD_COUNT; thread++) {
@@ -96,6 +91,87 @@ class HttpBenchmark {
         compareStreams(table, cluster.getNode(1).getHttpAddress());
       }
     }
+  }
+
+  /** {@code -DcpuLists=0-3:4-7:8-11} pins the three nodes. */
+  @Test
+  void measureClosedLoopRates(@TempDir Path directory) throws Exception {
+    ClusterSpec spec = ClusterSpec.ofNodes(3).withJvmOptions(List.of("-Xms1g", "-Xmx1g"));
+    List<String> cpuLists =
+        Splitter.on(':').omitEmptyStrings().splitToList(System.getProperty("cpuLists", ""));
+    for (int index = 0; index < cpuLists.size(); index++) {
+      spec = spec.withCpuList(index + 1, cpuLists.get(index));
+    }
+    try (ProcessCluster cluster = ProcessCluster.start(directory, spec);
+        Lodestar client = Lodestar.connectToCluster(cluster.getServers())) {
+      Table table = createTable(client);
+      for (int run = 1 - WARM_UP_COUNT; run <= REPETITION_COUNT; run++) {
+        System.out.printf(
+            "%s: Java %s; HTTP %s%n",
+            run < 1 ? "warm-up" : "run " + run,
+            measureRate(cluster, table, false),
+            measureRate(cluster, table, true));
+      }
+    }
+  }
+
+  private static String measureRate(ProcessCluster cluster, Table table, boolean usesHttp)
+      throws Exception {
+    Duration startCpuTime = sumCpuTime(cluster);
+    long endNanos = System.nanoTime() + RUN_DURATION.toNanos();
+    List<Future<Long>> callers = new ArrayList<>();
+    long lookupCount = 0;
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < CALLER_COUNT; index++) {
+        Address address = cluster.getNode(1 + index % 3).getHttpAddress();
+        callers.add(threads.submit(() -> countLookups(table, address, usesHttp, endNanos)));
+      }
+      for (Future<Long> caller : callers) {
+        lookupCount += caller.get();
+      }
+    }
+    return "%,d lookups/s, %.0f µs of server CPU each"
+        .formatted(
+            lookupCount / RUN_DURATION.toSeconds(),
+            sumCpuTime(cluster).minus(startCpuTime).toNanos() / 1e3 / (double) lookupCount);
+  }
+
+  private static long countLookups(Table table, Address address, boolean usesHttp, long endNanos)
+      throws IOException {
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setTcpNoDelay(true);
+      var response = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      var random = new SplittableRandom();
+      long lookupCount = 0;
+      for (; System.nanoTime() - endNanos < 0; lookupCount++) {
+        int id = drawId(random);
+        String row = usesHttp ? lookUpOverHttp(socket, response, id) : lookUpInJava(table, id);
+        verify(row.contains(createValue(id)), "id=%s has the row %s", id, row);
+      }
+      return lookupCount;
+    }
+  }
+
+  private static Duration sumCpuTime(ProcessCluster cluster) {
+    return cluster.getProcessIds().values().stream()
+        .map(id -> ProcessHandle.of(id).orElseThrow().info().totalCpuDuration().orElseThrow())
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  private static Table createTable(Lodestar client) {
+    Table table =
+        client.createTable(
+            TableSpec.of("timing", Schema.parse("id BIGINT, value STRING", "id"))
+                .withBucketCount(48));
+    IntStream.range(0, KEY_COUNT)
+        .mapToObj(id -> table.writeAsync(createUpsert(id)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return table;
+  }
+
+  private static String lookUpInJava(Table table, int id) {
+    return (String) table.lookupRow(Row.of("id", id)).orElseThrow().row().getValue("value");
   }
 
   private static void compareStreams(Table table, Address address) throws IOException {
@@ -139,10 +215,7 @@ class HttpBenchmark {
         LockSupport.parkNanos(dueNanos - System.nanoTime());
         int id = drawId(random);
         long startNanos = System.nanoTime();
-        Object result =
-            usesHttp
-                ? lookUpOverHttp(socket, response, id)
-                : table.lookupRow(Row.of("id", id)).orElseThrow().row().getValue("value");
+        Object result = usesHttp ? lookUpOverHttp(socket, response, id) : lookUpInJava(table, id);
         (usesHttp ? httpNanos : javaNanos).recordValue(System.nanoTime() - startNanos);
         assertThat(result.toString()).contains(createValue(id));
       }

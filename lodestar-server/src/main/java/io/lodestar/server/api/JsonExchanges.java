@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonExchanges {
   private static final int MAX_BODY_BYTES = 8 << 20;
   private static final Duration BODY_BUDGET_TIMEOUT = Duration.ofSeconds(5);
-  private static final String TIMEOUT_PARAMETER = "timeout";
+  static final String TIMEOUT_PARAMETER = "timeout";
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(10);
 
   /** The request timeout of the gateway's client. */
@@ -74,8 +74,7 @@ final class JsonExchanges {
       HttpCall call, NamedTable name, TableHandler handler, String... parameterNames)
       throws IOException {
     long startNanos = System.nanoTime();
-    Optional<Duration> timeout =
-        call.getQueryParameter(TIMEOUT_PARAMETER).map(JsonExchanges::parseTimeout);
+    Optional<Duration> timeout = findTimeout(call);
     serveBody(
         call,
         (body, results) -> {
@@ -117,6 +116,10 @@ final class JsonExchanges {
     } finally {
       gate.finishRequest(bodyBytes, isServed, startNanos, System.nanoTime());
     }
+  }
+
+  static Optional<Duration> findTimeout(HttpCall call) {
+    return call.getQueryParameter(TIMEOUT_PARAMETER).map(JsonExchanges::parseTimeout);
   }
 
   private static Duration parseTimeout(String text) {

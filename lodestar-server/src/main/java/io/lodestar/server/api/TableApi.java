@@ -19,9 +19,11 @@ import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -64,7 +66,9 @@ public final class TableApi {
       NodeContext node,
       Supplier<Lodestar> client,
       Supplier<Lodestar> lowPriorityClient) {
-    http.addHandler("/v1/tables", new TableApi(node, client, lowPriorityClient)::handle);
+    var api = new TableApi(node, client, lowPriorityClient);
+    http.addHandler("/v1/tables", api::handle);
+    http.addInlineHandler("/v1/tables", "/lookup", api::lookUpInline);
     http.addAnonymousHandler(
         "/v1/openapi.yaml",
         call -> {
@@ -77,15 +81,26 @@ public final class TableApi {
   }
 
   static void sendValue(HttpCall call, Object value) throws IOException {
-    call.sendBody(
-        200,
-        "application/json",
-        output -> {
-          try (JsonGenerator generator = JsonValues.newGenerator(output)) {
-            JsonValues.write(generator, value);
-            generator.writeRaw('\n');
-          }
-        });
+    call.sendBody(200, "application/json", output -> writeValue(output, value));
+  }
+
+  static void writeValue(OutputStream output, Object value) throws IOException {
+    try (JsonGenerator generator = JsonValues.newGenerator(output)) {
+      JsonValues.write(generator, value);
+      generator.writeRaw('\n');
+    }
+  }
+
+  private CompletableFuture<byte[]> lookUpInline(HttpCall call, byte[] body) {
+    List<String> path = call.getPathSegments();
+    call.checkPermission(Permission.READ, path.getFirst());
+    call.checkQueryParameters(JsonExchanges.TIMEOUT_PARAMETER);
+    Table table = path.size() == 2 ? tables.findOpenTable(path.getFirst()) : null;
+    if (table == null) {
+      throw new HttpException(404, "the path names no open table");
+    }
+    return InlineLookup.lookUpRow(
+        call, JsonExchanges.findTimeout(call).map(table::withRequestTimeout).orElse(table), body);
   }
 
   private void handle(HttpCall call) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway's handles for writes and lookups. Those reach a bucket's leader, which refuses a
@@ -53,14 +54,19 @@ final class TableCache {
     };
   }
 
-  /** Reuses a handle while the node's metadata has the same table under that name. */
-  private Table openTable(String name) {
+  /** Returns a cached handle, if the node's metadata has the same table under that name. */
+  @Nullable Table findOpenTable(String name) {
     Table cached = tables.get(name);
     return cached != null
             && getContext(cached).getFailure() == null
             && metadata.get().findTable(cached.getInfo().id()) != null
         ? cached
-        : reopenTable(name);
+        : null;
+  }
+
+  private Table openTable(String name) {
+    Table cached = findOpenTable(name);
+    return cached != null ? cached : reopenTable(name);
   }
 
   /** Returns the other table that now has the name of {@code table}, or throws {@code failure}. */

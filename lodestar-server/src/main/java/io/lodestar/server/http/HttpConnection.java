@@ -1,5 +1,10 @@
 package io.lodestar.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lodestar.core.security.AuthenticationException;
+import io.lodestar.core.security.Authenticator;
+import io.lodestar.core.security.Caller;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,7 +13,9 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -17,7 +24,9 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
 import java.nio.channels.SocketChannel;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -28,6 +37,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one virtual thread read and write a channel's HTTP messages with blocking calls.
@@ -41,17 +51,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
 
   private static final int CHECKS_PER_TIMEOUT = 12;
 
+  private record Authentication(SSLSession session, String token, Caller caller) {}
+
   private final Channel channel;
   private final ConnectionLimiter limiter;
   private final Duration timeout;
 
-  /** Guards {@link #messages} and {@link #inputEnded}. */
+  /** Guards the fields from {@link #messages} to {@link #deadlineNanos}. */
   private final ReentrantLock inputLock = new ReentrantLock();
 
   private final Condition inputChanged = inputLock.newCondition();
   private final ArrayDeque<HttpObject> messages = new ArrayDeque<>();
   private boolean inputEnded;
-  private long responseBytes;
+  private boolean awaitsHead;
+  private long deadlineNanos;
+
+  private volatile @Nullable Authentication authentication;
 
   HttpConnection(Channel channel, ConnectionLimiter limiter, Duration timeout) {
     this.channel = channel;
@@ -68,12 +83,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   /** See {@link ConnectionLimiter#reserveResponseBytes}. */
   void reserveResponseBytes(long byteCount) {
     limiter.reserveResponseBytes(byteCount);
-    responseBytes += byteCount;
   }
 
-  void releaseResponseBytes() {
-    limiter.releaseResponseBytes(responseBytes);
-    responseBytes = 0;
+  void releaseResponseBytes(long byteCount) {
+    limiter.releaseResponseBytes(byteCount);
   }
 
   /**
@@ -126,18 +139,63 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     return hasInputEnded && (!channel.isActive() || limiter.areSlotsScarce());
   }
 
-  SSLSession getTlsSession() {
-    return channel.pipeline().get(SslHandler.class).engine().getSession();
+  /** Verifies a signature or parses a certificate only if they differ from the last request's. */
+  Caller authenticateCaller(Authenticator authenticator, String token)
+      throws AuthenticationException {
+    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+    Instant now = Instant.now();
+    Authentication last = authentication;
+    if (last == null
+        || !last.session().equals(session)
+        || !MessageDigest.isEqual(last.token().getBytes(UTF_8), token.getBytes(UTF_8))
+        || last.caller().isExpired(now)) {
+      last = new Authentication(session, token, authenticator.authenticate(session, token, now));
+      authentication = last;
+    }
+    return last.caller();
   }
 
   /**
-   * Returns the next message, which the caller must release. The timeout and the order of eviction
-   * count from {@code startNanos}, so a client gains nothing by sending a body in small parts.
+   * Returns whether the thread waits for a request and none is queued. If so, its timeout and its
+   * order of eviction start again.
    */
-  HttpObject readMessage(long startNanos) throws IOException {
+  boolean tryRestartIdleWait() {
+    inputLock.lock();
+    try {
+      if (!awaitsHead || !messages.isEmpty() || inputEnded) {
+        return false;
+      }
+      deadlineNanos = System.nanoTime() + timeout.toNanos();
+    } finally {
+      inputLock.unlock();
+    }
+    limiter.startWait(channel, System.nanoTime());
+    return true;
+  }
+
+  /** Counts the connection as serving a request, although its thread still waits for one. */
+  void endIdleWait() {
+    limiter.endWait(channel);
+  }
+
+  /** Returns the head of the next request, which the caller must release. */
+  HttpRequest readHead() throws IOException {
+    return (HttpRequest) readMessage(System.nanoTime(), /* isHead= */ true);
+  }
+
+  /**
+   * Returns the next part of a body, which the caller must release. The timeout and the order of
+   * eviction count from {@code startNanos}, so a client gains nothing by sending a body in small
+   * parts.
+   */
+  HttpContent readContent(long startNanos) throws IOException {
+    return (HttpContent) readMessage(startNanos, /* isHead= */ false);
+  }
+
+  private HttpObject readMessage(long startNanos, boolean isHead) throws IOException {
     limiter.startWait(channel, startNanos);
     try {
-      return takeMessage(startNanos + timeout.toNanos());
+      return takeMessage(startNanos, isHead);
     } catch (InterruptedException e) {
       throw restoreInterrupt();
     } finally {
@@ -225,9 +283,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     return (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch();
   }
 
-  private HttpObject takeMessage(long deadlineNanos) throws IOException, InterruptedException {
+  private HttpObject takeMessage(long startNanos, boolean isHead)
+      throws IOException, InterruptedException {
     inputLock.lock();
     try {
+      deadlineNanos = startNanos + timeout.toNanos();
+      awaitsHead = isHead;
       while (messages.isEmpty()) {
         long remainingNanos = deadlineNanos - System.nanoTime();
         if (inputEnded) {
@@ -243,6 +304,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
       }
       return message;
     } finally {
+      awaitsHead = false;
       inputLock.unlock();
     }
   }

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +49,32 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private record Route(HttpHandler handler, boolean anonymous) {}
 
+  private record InlineRoute(String prefix, String suffix, InlineHandler handler) {}
+
+  private final class InlineRouter implements InlineRequests.Router {
+    @Override
+    public boolean isCandidate(String target) {
+      return started && inlineRoutes.stream().anyMatch(route -> target.contains(route.suffix()));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> handleInline(HttpExchange exchange, byte[] body) {
+      checkRequest(exchange);
+      String path = exchange.getUri().getRawPath();
+      checkAdmission(path);
+      for (InlineRoute route : inlineRoutes) {
+        if (path.startsWith(route.prefix()) && path.endsWith(route.suffix())) {
+          String subpath = path.substring(route.prefix().length());
+          return route
+              .handler()
+              .handle(new HttpCall(exchange, subpath, authenticateCaller(exchange)), body);
+        }
+      }
+      throw new HttpException(404, "no inline handler for the path " + path);
+    }
+  }
+
+  private final List<InlineRoute> inlineRoutes = new CopyOnWriteArrayList<>();
   private final HttpListener listener;
   private final ConnectionLimiter limiter;
   private final RequestDrainer drainer = new RequestDrainer();
@@ -88,7 +114,8 @@ public final class HttpEndpoint implements AutoCloseable {
             limiter,
             drainer,
             clientTimeout,
-            this::serveExchange);
+            this::serveExchange,
+            new InlineRouter());
   }
 
   public int getPort() {
@@ -103,6 +130,11 @@ public final class HttpEndpoint implements AutoCloseable {
   /** Like {@link #addHandler}, without authentication: the caller holds no permission. */
   public void addAnonymousHandler(String prefix, HttpHandler handler) {
     addRoute(prefix, new Route(handler, true));
+  }
+
+  /** Gives {@code handler} a first try at the paths below {@code prefix} with {@code suffix}. */
+  public void addInlineHandler(String prefix, String suffix, InlineHandler handler) {
+    inlineRoutes.add(new InlineRoute(prefix + "/", suffix, handler));
   }
 
   /** Lets requests for exactly {@code path} use the slots that other requests cannot fill. */
@@ -150,10 +182,8 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private void serveExchange(HttpExchange exchange) throws IOException {
-    exchange.setResponseHeader("X-Content-Type-Options", "nosniff");
     try {
-      exchange.checkHead();
-      checkOrigin(exchange);
+      checkRequest(exchange);
       dispatchRequest(exchange);
     } catch (RuntimeException e) {
       if (exchange.hasResponseStarted()) {
@@ -165,8 +195,19 @@ public final class HttpEndpoint implements AutoCloseable {
         LOG.warn("Request for {} failed", exchange.getUri().getRawPath(), e);
       }
       new HttpCall(exchange, "", createAnonymousCaller())
-          .sendJson(failure.getStatus(), Map.of("error", String.valueOf(failure.getMessage())));
+          .sendJson(failure.getStatus(), failure.describe());
     }
+  }
+
+  private void checkRequest(HttpExchange exchange) {
+    exchange.setResponseHeader("X-Content-Type-Options", "nosniff");
+    exchange.checkHead();
+    checkOrigin(exchange);
+  }
+
+  private void checkAdmission(String path) {
+    drainer.checkAdmission();
+    limiter.checkRequestCount(monitoringPaths.contains(path));
   }
 
   private void dispatchRequest(HttpExchange exchange) throws IOException {
@@ -179,8 +220,7 @@ public final class HttpEndpoint implements AutoCloseable {
       throw new HttpException(503, "the node is starting");
     }
     if (!path.equals(HEALTH_PATH)) {
-      drainer.checkAdmission();
-      limiter.checkRequestCount(monitoringPaths.contains(path));
+      checkAdmission(path);
     }
     for (var entry : routes.entrySet()) {
       String prefix = entry.getKey();
@@ -220,7 +260,7 @@ public final class HttpEndpoint implements AutoCloseable {
     boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
     String token = hasToken ? header.substring(BEARER_PREFIX.length()).strip() : "";
     try {
-      return authenticator.authenticate(exchange.getTlsSession(), token, Instant.now());
+      return exchange.getConnection().authenticateCaller(authenticator, token);
     } catch (AuthenticationException e) {
       exchange.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpException(401, String.valueOf(e.getMessage()));

@@ -2,6 +2,7 @@ package io.lodestar.server.http;
 
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.rpc.RpcException;
+import java.util.Map;
 
 /** Ends a request with an error status. */
 public final class HttpException extends RuntimeException {
@@ -34,6 +35,11 @@ public final class HttpException extends RuntimeException {
           case INTERNAL -> 500;
         };
     return new HttpException(status, exception.getMessage());
+  }
+
+  /** Returns the body of the response. */
+  Map<String, String> describe() {
+    return Map.of("error", String.valueOf(getMessage()));
   }
 
   public int getStatus() {

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,7 @@ final class HttpExchange implements AutoCloseable {
   private boolean responseStarted;
   private boolean responseEnded;
   private boolean keepsAlive;
+  private long responseBytes;
   private @Nullable Future<?> lostClientChecks;
 
   private HttpExchange(HttpConnection connection, HttpRequest request, RequestDrainer drainer) {
@@ -61,9 +62,14 @@ final class HttpExchange implements AutoCloseable {
   /** Waits for the head of the connection's next request. */
   static HttpExchange readRequest(HttpConnection connection, RequestDrainer drainer)
       throws IOException {
-    var request = (HttpRequest) connection.readMessage(System.nanoTime());
+    HttpRequest request = connection.readHead();
     // The placeholder for a malformed head has an empty buffer.
     ReferenceCountUtil.release(request);
+    return startRequest(connection, request, drainer);
+  }
+
+  static HttpExchange startRequest(
+      HttpConnection connection, HttpRequest request, RequestDrainer drainer) {
     var exchange = new HttpExchange(connection, request, drainer);
     drainer.addExchange(exchange);
     return exchange;
@@ -84,7 +90,7 @@ final class HttpExchange implements AutoCloseable {
 
   @Override
   public void close() {
-    connection.releaseResponseBytes();
+    connection.releaseResponseBytes(responseBytes);
     drainer.removeExchange(this);
     if (lostClientChecks != null) {
       // The connection of a refused stream can carry further requests.
@@ -129,8 +135,8 @@ final class HttpExchange implements AutoCloseable {
     return values.isEmpty() ? null : values.getFirst();
   }
 
-  SSLSession getTlsSession() {
-    return connection.getTlsSession();
+  HttpConnection getConnection() {
+    return connection;
   }
 
   /**
@@ -140,7 +146,7 @@ final class HttpExchange implements AutoCloseable {
   boolean copyBody(OutputStream target, int maxBytes, IntConsumer onGrowth) throws IOException {
     long byteCount = 0;
     while (!requestEnded) {
-      var part = (HttpContent) connection.readMessage(startNanos);
+      HttpContent part = connection.readContent(startNanos);
       try {
         checkSyntax(part);
         requestEnded = part instanceof LastHttpContent;
@@ -166,21 +172,29 @@ final class HttpExchange implements AutoCloseable {
   }
 
   void sendResponse(int status, byte[] body) throws IOException {
-    int length = getMethod().equals("HEAD") ? 0 : body.length;
-    if (length > MAX_WRITE_BYTES) {
-      openLongResponse(status, length).write(body);
-      return;
+    if (body.length > MAX_WRITE_BYTES && !getMethod().equals("HEAD")) {
+      openLongResponse(status, body.length).write(body);
+    } else {
+      connection.writeMessage(createResponse(status, body));
     }
+  }
+
+  /** Returns the whole response, which the caller must write. */
+  FullHttpResponse createResponse(int status, byte[] body) {
     responseHeaders.setInt("Content-Length", body.length);
     startResponse();
     responseEnded = true;
-    connection.writeMessage(
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(status),
-            Unpooled.wrappedBuffer(body, 0, length),
-            responseHeaders,
-            EmptyHttpHeaders.INSTANCE));
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1,
+        HttpResponseStatus.valueOf(status),
+        Unpooled.wrappedBuffer(body, 0, getMethod().equals("HEAD") ? 0 : body.length),
+        responseHeaders,
+        EmptyHttpHeaders.INSTANCE);
+  }
+
+  /** Returns whether the response has allowed further requests on the connection. */
+  boolean keepsAlive() {
+    return keepsAlive;
   }
 
   /** Returns the unbuffered body of a response of {@code length} bytes, or throws status 503. */
@@ -188,6 +202,7 @@ final class HttpExchange implements AutoCloseable {
     // Other methods may have had an effect, so their handlers reserve memory beforehand.
     if (status == 200 && getMethod().equals("GET")) {
       connection.reserveResponseBytes(length);
+      responseBytes += length;
     }
     responseHeaders.set("Content-Length", length);
     sendHead(status);

@@ -52,6 +52,7 @@ final class HttpListener implements AutoCloseable {
   private final ConnectionLimiter limiter;
   private final Duration clientTimeout;
   private final ExchangeHandler handler;
+  private final InlineRequests.Router inlineRouter;
   private final RequestDrainer drainer;
   private final Channel serverChannel;
   private final int port;
@@ -63,8 +64,10 @@ final class HttpListener implements AutoCloseable {
       ConnectionLimiter limiter,
       RequestDrainer drainer,
       Duration clientTimeout,
-      ExchangeHandler handler)
+      ExchangeHandler handler,
+      InlineRequests.Router inlineRouter)
       throws IOException {
+    this.inlineRouter = inlineRouter;
     this.tls = tls;
     this.limiter = limiter;
     this.drainer = drainer;
@@ -130,7 +133,13 @@ final class HttpListener implements AutoCloseable {
                 .setMaxChunkSize(MAX_READ_BYTES),
             byteCount -> limiter.addHeadBytes(channel, byteCount));
     var connection = new HttpConnection(channel, limiter, clientTimeout);
-    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
+    channel
+        .pipeline()
+        .addLast(
+            decoder,
+            new HttpResponseEncoder(),
+            new InlineRequests(connection, decoder, drainer, inlineRouter),
+            connection);
     executor.execute(
         () ->
             ScopedValue.where(HandlerWaits.CONNECTION, connection)
