@@ -2,7 +2,6 @@ package io.lodestar.check.fault;
 
 import io.lodestar.client.Admin;
 import io.lodestar.client.ClientConfig;
-import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.NodeStatus;
@@ -120,11 +119,7 @@ final class ClusterOperator {
     try {
       admin.confirmDisk(nodeId);
     } catch (LodestarException e) {
-      // Only the replicas of a table that was created during the reboot may still be recovering.
-      String message = String.valueOf(e.getMessage());
-      boolean expected =
-          e.getCode() == ErrorCode.FAILED_PRECONDITION && message.contains("started empty");
-      log.addEvent(new Failure("confirm-disk", log.getNanos(), expected, message));
+      log.addEvent(new Failure("confirm-disk", log.getNanos(), false, e.toString()));
     }
   }
 

@@ -8,6 +8,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.NodeProxies;
 import io.lodestar.launcher.ProcessCluster;
+import io.lodestar.testkit.event.Event.ClocksBehind;
 import io.lodestar.testkit.event.Event.ClocksCorrected;
 import io.lodestar.testkit.event.Event.Failure;
 import io.lodestar.testkit.event.Event.Fault;
@@ -178,6 +179,7 @@ public final class FaultInjector {
       case SHIFT_ALL_CLOCKS -> {
         log.addEvent(new WrongClockMajority(log.getNanos()));
         shiftClocks(nodeIds, true);
+        log.addEvent(new ClocksBehind(log.getNanos()));
         shiftClocks(nodeIds, false);
         log.addEvent(new ClocksCorrected(log.getNanos()));
       }

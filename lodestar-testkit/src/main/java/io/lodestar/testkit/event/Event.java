@@ -24,6 +24,7 @@ public sealed interface Event
         Event.ExpiringWrite,
         Event.EarliestOffset,
         Event.WrongClockMajority,
+        Event.ClocksBehind,
         Event.ClocksCorrected,
         Event.DeclaredLoss,
         Event.Failure,
@@ -114,7 +115,10 @@ public sealed interface Event
   /** From now on a majority of clocks may be wrong, so reads by time may be too. */
   record WrongClockMajority(long startNanos) implements Event {}
 
-  /** The end of the fault that the last {@link WrongClockMajority} started. */
+  /** From now on a majority of clocks may be behind, so that new idempotency keys seem ahead. */
+  record ClocksBehind(long startNanos) implements Event {}
+
+  /** The end of the fault that the last {@link ClocksBehind} started. */
   record ClocksCorrected(long endNanos) implements Event {}
 
   /** From now on a node may be declared lost, so a reader may fail at a new epoch. */

@@ -53,6 +53,9 @@ final class SimulatedConnection implements Connection {
   /** The number of faults that hold back what this end sends. */
   int stallCount;
 
+  /** Whether this end has opened the connection, and to a shard. */
+  boolean isData;
+
   private boolean inbound;
   private boolean closed;
 
@@ -72,6 +75,7 @@ final class SimulatedConnection implements Connection {
       ConnectionListener listener) {
     var connection = new SimulatedConnection(simulation, process);
     connection.listener = listener;
+    connection.isData = endpoint != Network.CONTROL_ENDPOINT;
     simulation.addEvent(
         connection.network.drawArrivalNanos(), null, () -> connection.reachHost(address, endpoint));
     simulation.schedule(

@@ -1,7 +1,9 @@
 package io.lodestar.testkit.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -32,7 +34,7 @@ public final class SimulatedHost {
   long sentByteCount;
 
   private long maxIoNanos = DEFAULT_IO_LATENCY.toNanos();
-  private long slowIoEndNanos;
+  private final List<Runnable> recoveryListeners = new ArrayList<>();
 
   SimulatedHost(String name) {
     this.name = name;
@@ -70,21 +72,22 @@ public final class SimulatedHost {
     return sentByteCount;
   }
 
+  /** Also ends the delay of the tasks that are running. */
   public void resetIoLatency() {
     setIoLatency(DEFAULT_IO_LATENCY);
+    recoveryListeners.forEach(Runnable::run);
+    recoveryListeners.clear();
   }
 
-  /** Returns when the last task ends that started while the disk was slow. */
-  public long getSlowIoEndNanos() {
-    return slowIoEndNanos;
+  long drawIoNanos(RandomGenerator random) {
+    return random.nextLong(maxIoNanos / 4, maxIoNanos);
   }
 
-  long drawIoEndNanos(long nowNanos, RandomGenerator random) {
-    long endNanos = nowNanos + random.nextLong(maxIoNanos / 4, maxIoNanos);
+  /** Runs {@code listener} when the disk recovers, if it is slow now. */
+  void addRecoveryListener(Runnable listener) {
     if (maxIoNanos > DEFAULT_IO_LATENCY.toNanos()) {
-      slowIoEndNanos = Math.max(slowIoEndNanos, endNanos);
+      recoveryListeners.add(listener);
     }
-    return endNanos;
   }
 
   boolean canReach(SimulatedHost target) {

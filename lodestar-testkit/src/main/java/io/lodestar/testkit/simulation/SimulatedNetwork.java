@@ -167,6 +167,14 @@ public final class SimulatedNetwork {
         .count();
   }
 
+  /** Returns the number of connections to shards that {@code host} has open. */
+  public long countDataConnections(String host) {
+    return openConnections.stream()
+        .filter(
+            connection -> connection.isData && connection.getProcess().getHost().name.equals(host))
+        .count();
+  }
+
   /** Returns the number of shared frames that their creators have not closed. */
   public int getOpenSharedFrameCount() {
     return openSharedFrameCount;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -166,14 +167,24 @@ public final class SimulatedProcess implements Environment {
       }
       idleThreadCount--;
       Runnable task = tasks.remove();
-      simulation.addEvent(
-          host.drawIoEndNanos(simulation.getNanoTime(), random),
-          SimulatedProcess.this,
+      var hasEnded = new AtomicBoolean();
+      Runnable completion =
           () -> {
-            idleThreadCount++;
-            startNextTask();
-            task.run();
-          });
+            if (!hasEnded.getAndSet(true)) {
+              idleThreadCount++;
+              startNextTask();
+              task.run();
+            }
+          };
+      Runnable scheduler =
+          () -> {
+            if (!hasEnded.get()) {
+              long endNanos = simulation.getNanoTime() + host.drawIoNanos(random);
+              simulation.addEvent(endNanos, SimulatedProcess.this, completion);
+            }
+          };
+      scheduler.run();
+      host.addRecoveryListener(scheduler);
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.lodestar.testkit.event.Event;
+import io.lodestar.testkit.event.Event.ClocksBehind;
 import io.lodestar.testkit.event.Event.ClocksCorrected;
 import io.lodestar.testkit.event.Event.DeclaredLoss;
 import io.lodestar.testkit.event.Event.Delivery;
@@ -128,8 +129,8 @@ public final class RecordingChecker {
   private static RangeSet<Long> findWrongClockPeriods(List<Event> events) {
     RangeSet<Long> periods = TreeRangeSet.create();
     for (Event event : events) {
-      if (event instanceof WrongClockMajority wrong) {
-        periods.add(Range.atLeast(wrong.startNanos()));
+      if (event instanceof ClocksBehind behind) {
+        periods.add(Range.atLeast(behind.startNanos()));
       } else if (event instanceof ClocksCorrected corrected) {
         periods.remove(Range.greaterThan(corrected.endNanos() + CLOCK_RECOVERY_TIMEOUT.toNanos()));
       }
@@ -182,7 +183,13 @@ public final class RecordingChecker {
         case WrongClockMajority _ -> times.allowWrongTimes();
         case Fault fault ->
             report.incrementCount("faults: " + fault.description().replaceAll(" .*", ""));
-        case Header _, ClocksCorrected _, DeclaredLoss _, Failure _, Trailer _, TableEvent _ -> {}
+        case Header _,
+            ClocksBehind _,
+            ClocksCorrected _,
+            DeclaredLoss _,
+            Failure _,
+            Trailer _,
+            TableEvent _ -> {}
       }
     }
     requests.checkLinearizability();

@@ -14,11 +14,11 @@ class SimulatedProcessTest {
   private int completedCount;
 
   @Test
-  void queuedTasksSpeedUpOnceTheDiskHasRecovered() {
+  void runningAndQueuedTasksSpeedUpOnceTheDiskHasRecovered() {
     process.getHost().setIoLatency(LATENCY);
     submitTasks(30);
     process.getHost().resetIoLatency();
-    simulation.runFor(LATENCY.plusMillis(100));
+    simulation.runFor(Duration.ofMillis(100));
 
     assertThat(completedCount).isEqualTo(30);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Row;
 import io.lodestar.testkit.event.Event;
+import io.lodestar.testkit.event.Event.ClocksBehind;
 import io.lodestar.testkit.event.Event.ClocksCorrected;
 import io.lodestar.testkit.event.Event.DeclaredLoss;
 import io.lodestar.testkit.event.Event.Delivery;
@@ -315,8 +316,8 @@ class RecordingCheckerTest {
   }
 
   @Test
-  void acceptsKeyThatIsRefusedAsAheadWhileTheClocksAreWrong() {
-    events.add(new WrongClockMajority(1));
+  void acceptsKeyThatIsRefusedAsAheadWhileTheClocksAreBehind() {
+    events.add(new ClocksBehind(1));
     events.add(new Failure("java", 2, false, "over a minute ahead of the cluster time"));
     events.add(new ClocksCorrected(3));
     assertViolated();
@@ -324,10 +325,18 @@ class RecordingCheckerTest {
 
   @Test
   void detectsKeyThatIsRefusedAsAheadAfterTheClocksHaveRecovered() {
-    events.add(new WrongClockMajority(1));
+    events.add(new ClocksBehind(1));
     events.add(new ClocksCorrected(2));
     events.add(
         new Failure("java", 31_000_000_000L, false, "over a minute ahead of the cluster time"));
+    assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
+  }
+
+  @Test
+  void detectsKeyThatIsRefusedAsAheadWhileTheClocksAreAhead() {
+    events.add(new WrongClockMajority(1));
+    events.add(new Failure("java", 2, false, "over a minute ahead of the cluster time"));
+    events.add(new ClocksBehind(3));
     assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
   }
 

@@ -54,7 +54,9 @@ public final class KeyedLoad {
 
   private final List<Long> creationNanos = new ArrayList<>();
 
-  private boolean clocksMayBeBehind;
+  /** A key may be refused as too far ahead if its attempt started before this time. */
+  private long clocksBehindEndNanos = Long.MIN_VALUE;
+
   private int expiredAttemptCount;
   private int pendingCount;
   private boolean stopped;
@@ -86,7 +88,7 @@ public final class KeyedLoad {
   /** Ends the load, repeats every key once more, and compares the results with the changelog. */
   public void verify() {
     stopped = true;
-    clocksMayBeBehind = false;
+    clocksBehindEndNanos = Long.MIN_VALUE;
     Table table = openTable(Duration.ofSeconds(15));
     for (int key = 0; key < creationNanos.size(); key++) {
       submitAttempt(table, key);
@@ -104,9 +106,11 @@ public final class KeyedLoad {
     }
   }
 
-  /** Lets keys be refused as too far ahead, until {@link #verify}. */
-  public void setClocksMayBeBehind(boolean mayBeBehind) {
-    clocksMayBeBehind = mayBeBehind;
+  /**
+   * Lets the pending attempts, and those that start within {@code duration}, be refused as ahead.
+   */
+  public void allowKeysAhead(Duration duration) {
+    clocksBehindEndNanos = simulation.getNanoTime() + duration.toNanos();
   }
 
   /** Does what an operator does if new keys are refused after the clocks were ahead. */
@@ -148,7 +152,7 @@ public final class KeyedLoad {
               pendingCount--;
               if (failure == null) {
                 checker.recordResult(key, result, startNanos, simulation.getNanoTime());
-              } else if (isLostKeyRefusal(failure)) {
+              } else if (isLostKeyRefusal(failure, startNanos)) {
                 if (mayHaveExpired(key)) {
                   expiredAttemptCount++;
                 } else {
@@ -159,8 +163,8 @@ public final class KeyedLoad {
   }
 
   /** Tells the bucket's explicit unknown outcome from a timeout. Other errors fail the run. */
-  private boolean isLostKeyRefusal(Throwable failure) {
-    if (clocksMayBeBehind && failure.toString().contains("over a minute ahead")) {
+  private boolean isLostKeyRefusal(Throwable failure, long startNanos) {
+    if (startNanos < clocksBehindEndNanos && failure.toString().contains("over a minute ahead")) {
       return false;
     }
     RecordingClient.checkFailure(

@@ -236,13 +236,6 @@ public final class Workload {
     history.checkPromises();
     new BlobChecker(cluster, getTable()).checkHistory();
     cluster.awaitHealthy();
-    // A slow disk's fault lasts until the tasks that it had begun have ended.
-    for (SimulatedNode node : cluster.getNodes()) {
-      long remainingNanos = node.getHost().getSlowIoEndNanos() - simulation.getNanoTime();
-      if (remainingNanos > 0) {
-        simulation.runFor(Duration.ofNanos(remainingNanos));
-      }
-    }
     // Followers learn the last commit index with the next tick.
     simulation.runFor(Duration.ofMillis(300));
     new IndexChecker(cluster, getTable(), lastChanges).checkReplicas(endOffsets);

@@ -29,6 +29,10 @@ final class RepeatedKeys {
       Map.of("session.timeout", SESSION_TIMEOUT.toSeconds() + "s");
 
   private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The time for nodes to compare their corrected clocks. */
+  private static final Duration CLOCK_RECOVERY_TIMEOUT = Duration.ofSeconds(3);
+
   private static final List<FaultKind> EXTRA_FAULTS =
       List.of(
           FaultKind.PAUSE,
@@ -68,11 +72,15 @@ final class RepeatedKeys {
     var faults = new FaultSchedule(cluster, workload, kinds, Duration.ofMillis(700));
     Duration offset =
         random.nextInt(4) == 0 ? Duration.ofDays(random.nextBoolean() ? 30 : -30) : Duration.ZERO;
+    simulation.runFor(Duration.ofSeconds(2));
+    Duration duration = Duration.ofSeconds(random.nextInt(1, 8));
     if (!offset.isZero()) {
-      simulation.schedule(Duration.ofSeconds(2), () -> setAllClockOffsets(offset));
+      setAllClockOffsets(offset);
     }
-    keyedLoad.setClocksMayBeBehind(offset.isNegative());
-    simulation.runFor(Duration.ofSeconds(random.nextInt(3, 10)));
+    if (offset.isNegative()) {
+      keyedLoad.allowKeysAhead(duration.plus(CLOCK_RECOVERY_TIMEOUT));
+    }
+    simulation.runFor(duration);
     setAllClockOffsets(Duration.ZERO);
     faults.stop();
     cluster.awaitHealthy();

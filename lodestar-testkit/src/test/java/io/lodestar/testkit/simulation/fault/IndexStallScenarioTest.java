@@ -35,7 +35,10 @@ class IndexStallScenarioTest {
             node,
             operation,
             () -> {
+              long startNanos = scenario.simulation.getNanoTime();
               writeRows();
+              assertThat(Duration.ofNanos(scenario.simulation.getNanoTime() - startNanos))
+                  .isLessThan(Duration.ofSeconds(4));
               scenario.runMillis(4000);
               assertHandoverAndWarning(node);
             });

@@ -39,6 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes and lookups while leaders, networks and clocks fail. */
 class RequestScenarioTest {
+  private static final Duration SLOW_DISK_LATENCY = Duration.ofMillis(200);
+
   @Test
   void idempotencyKeyOutlastsAClockJumpButNotTheSessionTimeout() {
     var scenario = new Scenario(1, 3, Map.of("session.timeout", "10s"));
@@ -171,33 +173,52 @@ class RequestScenarioTest {
         .setListener(change -> scenario.client.lookup(change.key()));
 
     int stock = 0;
-    for (int round = 0; round < 6; round++) {
-      SimulatedNode target = round % 2 == 0 ? slowNode : leader;
-      boolean hasTargetLed = false;
-      // Another node can win an election while the slow one syncs its vote.
-      int maxAttemptCount = target.equals(slowNode) ? 5 : 1;
-      for (int attempt = 0; attempt < maxAttemptCount && !hasTargetLed; attempt++) {
-        stock++;
-        if (target.equals(slowNode)) {
-          // A node accepts no leadership for a while after it has detected that its disk is slow.
-          slowNode.getHost().resetIoLatency();
-          scenario.runMillis(15_000);
-          slowNode.getHost().setIoLatency(Duration.ofMillis(200));
-        }
-        scenario.await(scenario.client.write(Scenario.setStock(KEY, stock)));
-        scenario.getReplica(scenario.awaitLeader()).transferLeadership(target.getId());
+    for (int round = 0; round < 3; round++) {
+      // A slow candidate may lose to another node while it syncs its vote, so only the lookups
+      // count.
+      recoverDisk(scenario, slowNode);
+      slowNode.getHost().setIoLatency(SLOW_DISK_LATENCY);
+      boolean unused = checkLookupsDuringTransfer(scenario, slowNode, ++stock, () -> {});
+      recoverDisk(scenario, slowNode);
+      scenario.makeLeader(leader);
 
-        for (int step = 0; step < 100; step++) {
-          assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(stock);
-          hasTargetLed |= scenario.getReplica(target).getLeaderId() == target.getId();
-          scenario.runMillis(10);
-        }
-      }
-      assertThat(hasTargetLed).as("%s has led at stock=%s", target, stock).isTrue();
+      // A disk that becomes slow once the votes are cast delays only the new leader's first commit.
+      long term = scenario.getReplica(leader).getTerm();
+      Runnable fault =
+          () -> {
+            scenario.simulation.runUntil(
+                "the target asks for votes",
+                Duration.ofSeconds(1),
+                () -> scenario.getReplica(leader).getTerm() > term);
+            slowNode.getHost().setIoLatency(SLOW_DISK_LATENCY);
+          };
+      assertThat(checkLookupsDuringTransfer(scenario, slowNode, ++stock, fault)).isTrue();
+      assertThat(checkLookupsDuringTransfer(scenario, leader, ++stock, () -> {})).isTrue();
     }
 
     assertThat(scenario.getReplica(leader).getTerm()).isGreaterThan(4);
     scenario.verify();
+  }
+
+  /** A node accepts no leadership for a while after it has detected that its disk is slow. */
+  private static void recoverDisk(Scenario scenario, SimulatedNode node) {
+    node.getHost().resetIoLatency();
+    scenario.runMillis(15_000);
+  }
+
+  /** Runs {@code fault} after the start of the transfer. Returns whether {@code target} has led. */
+  private static boolean checkLookupsDuringTransfer(
+      Scenario scenario, SimulatedNode target, int stock, Runnable fault) {
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, stock)));
+    scenario.getReplica(scenario.awaitLeader()).transferLeadership(target.getId());
+    fault.run();
+    boolean hasTargetLed = false;
+    for (int step = 0; step < 100; step++) {
+      assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(stock);
+      hasTargetLed |= scenario.getReplica(target).getLeaderId() == target.getId();
+      scenario.runMillis(10);
+    }
+    return hasTargetLed;
   }
 
   @Test

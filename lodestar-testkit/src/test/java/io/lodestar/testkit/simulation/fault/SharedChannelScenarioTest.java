@@ -14,9 +14,6 @@ class SharedChannelScenarioTest {
   private static final int NODE_COUNT = 5;
   private static final int SHARD_COUNT = 3;
 
-  /** The client also has a few control connections. */
-  private static final long MAX_CONNECTION_COUNT = NODE_COUNT + 3;
-
   @Test
   void linksKeepTheirConnectionThroughSilence() {
     var cluster =
@@ -27,13 +24,13 @@ class SharedChannelScenarioTest {
             cluster, Workload.createOnHealthyCluster(cluster, NODE_COUNT * SHARD_COUNT, 3));
     String host = scenario.client.getClient().hostName();
     writeToAllBuckets(scenario, 2);
-    assertThat(scenario.network.countConnections(host)).isLessThanOrEqualTo(MAX_CONNECTION_COUNT);
+    assertThat(scenario.network.countDataConnections(host)).isEqualTo(NODE_COUNT);
 
     scenario.network.isolate(host);
     writeToAllBuckets(scenario, 15);
     scenario.network.heal();
     writeToAllBuckets(scenario, 15);
-    assertThat(scenario.network.countConnections(host)).isLessThanOrEqualTo(MAX_CONNECTION_COUNT);
+    assertThat(scenario.network.countDataConnections(host)).isEqualTo(NODE_COUNT);
     scenario.verify();
   }
 
