@@ -8,34 +8,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.Configuration;
-import org.apache.flink.legacy.table.connector.source.SourceFunctionProvider;
 import org.apache.flink.streaming.api.datastream.AsyncDataStream;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.async.AsyncFunction;
 import org.apache.flink.streaming.api.functions.async.ResultFuture;
-import org.apache.flink.streaming.api.functions.source.legacy.FromElementsFunction;
 import org.apache.flink.streaming.api.functions.source.legacy.RichParallelSourceFunction;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
 import org.apache.flink.table.api.TableEnvironment;
-import org.apache.flink.table.catalog.GenericInMemoryCatalog;
-import org.apache.flink.table.connector.ChangelogMode;
-import org.apache.flink.table.connector.source.DynamicTableSource;
-import org.apache.flink.table.connector.source.ScanTableSource;
-import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
-import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.expressions.ResolvedExpression;
-import org.apache.flink.table.factories.DynamicTableFactory;
-import org.apache.flink.table.factories.DynamicTableSourceFactory;
-import org.apache.flink.table.factories.Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,55 +83,6 @@ class EngineBehaviorIT {
     }
   }
 
-  /** Accepts no filter, and is never read. */
-  private static final class FilteringSource
-      implements ScanTableSource, SupportsFilterPushDown, DynamicTableSourceFactory {
-    @Override
-    public SupportsFilterPushDown.Result applyFilters(List<ResolvedExpression> filters) {
-      return SupportsFilterPushDown.Result.of(List.of(), filters);
-    }
-
-    @Override
-    public ChangelogMode getChangelogMode() {
-      return ChangelogMode.insertOnly();
-    }
-
-    @Override
-    public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
-      return SourceFunctionProvider.of(new FromElementsFunction<RowData>(), true);
-    }
-
-    @Override
-    public DynamicTableSource copy() {
-      return this;
-    }
-
-    @Override
-    public String asSummaryString() {
-      return factoryIdentifier();
-    }
-
-    @Override
-    public DynamicTableSource createDynamicTableSource(DynamicTableFactory.Context context) {
-      return this;
-    }
-
-    @Override
-    public String factoryIdentifier() {
-      return "filtering";
-    }
-
-    @Override
-    public Set<ConfigOption<?>> requiredOptions() {
-      return Set.of();
-    }
-
-    @Override
-    public Set<ConfigOption<?>> optionalOptions() {
-      return Set.of();
-    }
-  }
-
   /** The first subtask finishes, as one without a bucket does, or the job is drained. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -195,16 +131,7 @@ class EngineBehaviorIT {
 
   @Test
   void filterWithNullTimestampFailsPlanningForAnySourceWithFilterPushdown() {
-    TableEnvironment environment = TableEnvironment.create(new Configuration());
-    environment.registerCatalog(
-        "other",
-        new GenericInMemoryCatalog("other") {
-          @Override
-          public Optional<Factory> getFactory() {
-            return Optional.of(new FilteringSource());
-          }
-        });
-    environment.useCatalog("other");
+    TableEnvironment environment = FilteringSource.createEnvironment();
     environment.executeSql("CREATE TABLE events (k TIMESTAMP_LTZ(6), v INT)");
 
     assertThat(environment.explainSql("SELECT v FROM events WHERE YEAR(k) = 2027"))

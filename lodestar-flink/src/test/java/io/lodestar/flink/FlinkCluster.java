@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -24,11 +25,13 @@ import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.metrics.Counter;
 import org.apache.flink.runtime.checkpoint.CheckpointException;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.AccessExecutionGraph;
 import org.apache.flink.runtime.jobmaster.JobMasterGateway;
+import org.apache.flink.runtime.metrics.groups.TaskIOMetricGroup;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.runtime.taskmanager.TaskExecutionState;
@@ -188,6 +191,14 @@ public final class FlinkCluster implements AutoCloseable {
     assertThat(graph.getState())
         .as(() -> graph.getFailureInfo().getExceptionAsString())
         .isEqualTo(JobStatus.FINISHED);
+  }
+
+  /** Adds up a counter of the running tasks whose names contain {@code namePart}. */
+  long sumCounters(JobID job, String namePart, Function<TaskIOMetricGroup, Counter> counter) {
+    return miniCluster.listTasks(job).stream()
+        .filter(task -> task.getTaskInfo().getTaskName().contains(namePart))
+        .mapToLong(task -> counter.apply(task.getMetricGroup().getIOMetricGroup()).getCount())
+        .sum();
   }
 
   boolean hasEnded(JobID job) {

@@ -2,6 +2,7 @@ package io.lodestar.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.lodestar.launcher.Polling;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.apache.flink.runtime.executiongraph.AccessExecutionVertex;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.runtime.rpc.FatalErrorHandler;
+import org.apache.flink.runtime.taskexecutor.slot.TaskSlotTable;
+import org.apache.flink.runtime.taskmanager.Task;
 
 /**
  * A MiniCluster that reports the fatal error of a task manager, such as an exception from an
@@ -24,6 +27,9 @@ import org.apache.flink.runtime.rpc.FatalErrorHandler;
  */
 public final class MonitoredMiniCluster extends MiniCluster {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+
+  /** The one that was started last. */
+  private Object taskManager;
 
   public MonitoredMiniCluster(MiniClusterConfiguration configuration) {
     super(configuration);
@@ -36,7 +42,7 @@ public final class MonitoredMiniCluster extends MiniCluster {
   @Override
   public void startTaskManager() throws Exception {
     super.startTaskManager();
-    Object taskManager = ((List<?>) FieldUtils.readField(this, "taskManagers", true)).getLast();
+    taskManager = ((List<?>) FieldUtils.readField(this, "taskManagers", true)).getLast();
     var handler = (FatalErrorHandler) FieldUtils.readField(taskManager, "fatalErrorHandler", true);
     FatalErrorHandler recordingHandler =
         error -> {
@@ -55,6 +61,16 @@ public final class MonitoredMiniCluster extends MiniCluster {
       throw new AssertionError(
           "a Flink task manager stopped after a fatal error: " + fatalError.join(),
           fatalError.join());
+    }
+  }
+
+  /** Returns the tasks of {@code job} on the newest task manager. They must not be changing. */
+  List<Task> listTasks(JobID job) {
+    try {
+      var slots = (TaskSlotTable<?>) FieldUtils.readField(taskManager, "taskSlotTable", true);
+      return Streams.stream(slots.getTasks(job)).map(Task.class::cast).toList();
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read the task manager's slots", e);
     }
   }
 

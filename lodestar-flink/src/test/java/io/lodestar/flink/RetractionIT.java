@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.runtime.metrics.groups.TaskIOMetricGroup;
 import org.apache.flink.streaming.api.datastream.AsyncDataStream;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -631,10 +632,18 @@ class RetractionIT {
     Set<Row> expected = createOrders(OVERTAKING_SKU);
     expected.forEach(orders::upsertRow);
     Polling.waitUntil(
-        "the join has emitted the overtaking rows",
+        "the materializer has received the overtaking rows",
         Duration.ofMinutes(2),
-        () -> OVERTAKING_ROW_COUNT.get() >= ORDER_COUNT);
-    Uninterruptibles.sleepUninterruptibly(UPDATE_DELAY);
+        () -> {
+          boolean hasJoinedAll = OVERTAKING_ROW_COUNT.get() >= ORDER_COUNT;
+          long sentCount =
+              flink.sumCounters(job, "Join", TaskIOMetricGroup::getNumRecordsOutCounter);
+          return hasJoinedAll
+              && sentCount >= ORDER_COUNT
+              && sentCount
+                  == flink.sumCounters(
+                      job, "SinkMaterializer", TaskIOMetricGroup::getNumRecordsInCounter);
+        });
     delayEnd.complete(true);
     flink.stopWithSavepoint(job, true);
 

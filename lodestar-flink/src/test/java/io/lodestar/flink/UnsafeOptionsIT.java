@@ -810,8 +810,13 @@ class UnsafeOptionsIT {
 
   /** The first statement gains a projection, and the second's materializer a field. */
   @ParameterizedTest
-  @ValueSource(strings = {"id, sku FROM orders", "sku, id FROM orders ON CONFLICT DO DEDUPLICATE"})
-  void savepointNeedsTheEarlierColumnsOfItsSink(String query) {
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id, sku FROM orders | " + FlinkCluster.UNMAPPED_STATE,
+        "sku, id FROM orders ON CONFLICT DO DEDUPLICATE | " + EDITED_PLAN
+      })
+  void savepointNeedsTheEarlierColumnsOfItsSink(String query, String expectedMessage) {
     String statement =
         "INSERT INTO %s /*+ OPTIONS('sink.delete-mode' = 'row') */ (id, sku) SELECT " + query;
     JobID job = submitStatement(statement.formatted(sink.getInfo().name()), Map.of());
@@ -823,18 +828,20 @@ class UnsafeOptionsIT {
             "restart-strategy.type",
             "none");
     addColumn(sink);
+    Set<Row> stoppedRows = cluster.scanRows(sink.getInfo().name());
+    orders.deleteRow(Row.of("id", 1));
 
     assertThat(
             flink.waitForFailure(
                 () -> submitStatement(statement.formatted(sink.getInfo().name()), settings)))
-        .containsAnyOf(EDITED_PLAN, FlinkCluster.UNMAPPED_STATE, "StateMigrationException");
+        .contains(expectedMessage);
+    assertThat(cluster.scanRows(sink.getInfo().name())).isEqualTo(stoppedRows);
 
     TableEnvironment environment = createEnvironment(settings);
     environment.executeSql(
         "CREATE TEMPORARY TABLE narrow_sink (id INT PRIMARY KEY NOT ENFORCED, sku INT) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')"
             .formatted(cluster.processes.getServers(), sink.getInfo().name()));
     job = FlinkCluster.submitJob(environment, statement.formatted("narrow_sink"));
-    orders.deleteRow(Row.of("id", 1));
     assertThat(drainJob(job)).extracting(row -> row.getValue("id")).containsOnly(9);
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.lodestar.modeltest.generator.RandomChoices.drawChance;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.modeltest.generator.RandomChoices;
 import io.lodestar.modeltest.harness.ModelCluster;
@@ -39,7 +40,11 @@ final class ModelRun {
   /** The seeds with the same quotient have the same time zones and locales, and can share a run. */
   static final int GROUP_SIZE = 48;
 
-  private static final int READER_THREAD_COUNT = 6;
+  /**
+   * Readers wait for Spark, which answers one query at a time. Each needs up to three Flink slots.
+   */
+  private static final int READER_THREAD_COUNT = 8;
+
   private static final Duration STEP_TIMEOUT = ModelCluster.TIMEOUT.multipliedBy(3);
 
   private final ModelCluster cluster;
@@ -105,10 +110,15 @@ final class ModelRun {
       // Preparing is mostly waiting, so all tables do it at once.
       runConcurrently(tables.keySet(), seeds.size(), this::prepareTable);
 
-      runReadSteps(readers.getGeneralSteps());
-      // Flink formats memory sizes with the locale's digits, and then cannot parse them.
-      getClientRegion(seeds.getFirst(), phase).withAsciiDigits().applyToThisJvm();
-      runReadSteps(readers.getFlinkSteps());
+      RegionalSettings region = getClientRegion(seeds.getFirst(), phase);
+      if (region.hasAsciiDigits()) {
+        runReadSteps(Iterables.concat(readers.getGeneralSteps(), readers.getFlinkSteps()));
+      } else {
+        runReadSteps(readers.getGeneralSteps());
+        // Flink formats memory sizes with the locale's digits, and then cannot parse them.
+        region.withAsciiDigits().applyToThisJvm();
+        runReadSteps(readers.getFlinkSteps());
+      }
       runReadSteps(ReadSteps.FINAL_STEPS);
       System.err.println(
           "Seeds "
@@ -155,7 +165,7 @@ final class ModelRun {
     }
   }
 
-  private void runReadSteps(List<TableStep> steps) {
+  private void runReadSteps(Iterable<TableStep> steps) {
     runConcurrently(
         tables.keySet(),
         READER_THREAD_COUNT,

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Generates a query over the views {@code a} and {@code b}. */
 final class QueryGenerator {
@@ -33,14 +32,19 @@ final class QueryGenerator {
       return streamingSql().contains(LOOKUP_CLAUSE);
     }
 
-    /** Removes one feature that the connector may refuse. Returns no query if none is left. */
-    Optional<Query> removeVolatileFeature() {
-      return Stream.of(
-              replaceAll("change_offset / 2 >= \\d+", "TRUE", isShuffled),
-              replaceAll("change_offset AS", "CAST(0 AS BIGINT) AS", isShuffled),
-              replaceAll(LOOKUP_CLAUSE, "", true))
-          .filter(query -> !query.branches.equals(branches))
-          .findFirst();
+    /** Removes a feature that justifies {@code refusal}. Returns no query if it has none. */
+    Optional<Query> removeRefusedFeature(String refusal, boolean hasConflictClause) {
+      List<Query> candidates = new ArrayList<>();
+      if (refusal.contains("differs between a row and its retraction")) {
+        candidates.add(replaceAll("change_offset / 2 >= \\d+", "TRUE", isShuffled));
+        if (isShuffled || hasConflictClause) {
+          candidates.add(replaceAll("change_offset AS", "CAST(0 AS BIGINT) AS", isShuffled));
+        }
+        candidates.add(replaceAll(LOOKUP_CLAUSE, "", true));
+      } else if (refusal.contains("Flink repeats") && refusal.contains("lookup")) {
+        candidates.add(replaceAll(LOOKUP_CLAUSE, "", true));
+      }
+      return candidates.stream().filter(query -> !query.branches.equals(branches)).findFirst();
     }
 
     private Query replaceAll(String regex, String replacement, boolean hasShuffle) {

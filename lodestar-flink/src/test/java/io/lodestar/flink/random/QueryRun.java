@@ -8,6 +8,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.flink.FilteringSource;
 import io.lodestar.flink.FlinkCluster;
 import io.lodestar.flink.TestCluster;
 import io.lodestar.flink.TypeMapping;
@@ -36,6 +37,16 @@ final class QueryRun implements AutoCloseable {
   private static final int FAULT_COUNT = 2;
   private static final int MAX_QUERY_ATTEMPTS = 20;
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * Flink 2.3 cannot push down a null timestamp or estimate the selectivity of some ranges of
+   * timestamps, and mixes up the columns of some windows with a constant group key.
+   */
+  private static final List<String> PLANNER_FAULTS =
+      List.of(
+          "\"timestampString\" is null",
+          "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported",
+          "Cannot add expression of different type to set");
 
   private final TestCluster cluster;
   private final FlinkCluster flink;
@@ -234,33 +245,25 @@ final class QueryRun implements AutoCloseable {
     throw new AssertionError("no runnable query in " + MAX_QUERY_ATTEMPTS + " attempts: " + events);
   }
 
-  /**
-   * With any connector, Flink 2.3 cannot estimate the selectivity of some ranges of timestamps, and
-   * mixes up the columns of some windows with a constant group key.
-   */
+  /** Requires that Flink fails to plan {@code candidate} in the same way with another connector. */
   private void checkFailsWithoutConnector(Query candidate, Throwable failure) {
-    if (Throwables.getStackTraceAsString(failure).contains("\"timestampString\" is null")) {
-      // EngineBehaviorIT shows this fault, which needs a source with filter pushdown.
-      return;
-    }
-    boolean isTypeMismatch = failure instanceof AssertionError;
+    String stackTrace = Throwables.getStackTraceAsString(failure);
     String message =
-        isTypeMismatch
-            ? "Cannot add expression of different type to set"
-            : "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported";
-    assertThat(failure).hasStackTraceContaining(message);
-    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+        PLANNER_FAULTS.stream()
+            .filter(stackTrace::contains)
+            .findFirst()
+            .orElseThrow(() -> new AssertionError("cannot plan " + candidate, failure));
+    TableEnvironment environment = FilteringSource.createEnvironment();
     environment.createTemporarySystemFunction("pause_task", PauseTask.class);
     declarations.forEach(
         sql ->
             environment.executeSql(
-                sql.replaceAll("'lodestar'.*", "'datagen')")
+                sql.replace("TEMPORARY TABLE", "TABLE")
+                    .replaceAll(" WITH \\('connector'.*", "")
                     .replaceAll(" METADATA FROM '\\w+' VIRTUAL", "")));
-    assertThatThrownBy(
-            () ->
-                environment.explainSql(
-                    isTypeMismatch ? candidate.streamingSql() : candidate.batchSql()))
-        .hasStackTraceContaining(message);
+    // That source has no lookups.
+    String sql = candidate.hasLookupJoin() ? candidate.batchSql() : candidate.streamingSql();
+    assertThatThrownBy(() -> environment.explainSql(sql)).hasStackTraceContaining(message);
   }
 
   private void createSink(String name, String alias) {
@@ -308,8 +311,9 @@ final class QueryRun implements AutoCloseable {
   }
 
   /**
-   * Follows the advice of each refusal. What remains has only filters, regular joins, aggregates,
-   * windows and a union, and aligned checkpoints, so it must be admitted.
+   * Follows the advice of each refusal that the manual lists for this query, and fails at any
+   * other. What remains has only filters, regular joins, aggregates, windows and a union, and
+   * aligned checkpoints, so it must be admitted.
    */
   private void startAdmittedJob() throws Exception {
     while (true) {
@@ -319,7 +323,10 @@ final class QueryRun implements AutoCloseable {
       } catch (UnsupportedPlanException e) {
         events.add("refused: " + e.getMessage());
         String unaligned = "execution.checkpointing.unaligned.enabled";
+        boolean isSingleChain =
+            !query.isShuffled() && !query.hasLookupJoin() && conflictClause.isEmpty();
         if (e.getMessage().contains("aligned exactly-once")
+            && !isSingleChain
             && !"false".equals(settings.get(unaligned))) {
           isCheckpointed = true;
           settings.putAll(FlinkCluster.CHECKPOINTS);
@@ -327,7 +334,10 @@ final class QueryRun implements AutoCloseable {
         } else if (e.getMessage().contains("Write one INSERT") && separatesBranches) {
           separatesBranches = false;
         } else {
-          query = query.removeVolatileFeature().orElseThrow(() -> e);
+          query =
+              query
+                  .removeRefusedFeature(e.getMessage(), !conflictClause.isEmpty())
+                  .orElseThrow(() -> e);
         }
       }
     }

@@ -232,7 +232,26 @@ class HttpRepetitionIT {
         .contains("HTTP/1.1 400", "more precise than microseconds");
     assertThat(postWrite("multi-write", "multiple", "[" + write + "," + INCREMENT + "]"))
         .contains("HTTP/1.1 400", "more precise than microseconds");
-    assertThat(postWrite("write", "single", write.replace("789Z", "Z"))).contains("\"offset\":0");
+    checkRepetitionOfTruncatedWrite("write", "single", write, 0);
+    checkRepetitionOfTruncatedWrite(
+        "multi-write", "multiple", "[" + write + "," + INCREMENT + "]", 2);
+    assertThat(postWrite("write", "last", INCREMENT)).contains("\"offset\":3");
+  }
+
+  /**
+   * A key that stored the truncated write does not make the precise one valid, and keeps its
+   * result.
+   */
+  private void checkRepetitionOfTruncatedWrite(
+      String action, String key, String body, int lastOffset) throws IOException {
+    String truncatedBody = body.replace("789Z", "Z");
+    String expectedOffset = "\"offset\":" + lastOffset;
+    assertThat(postWrite(action, key, truncatedBody)).contains(expectedOffset);
+    assertThat(postWrite(action, key, body))
+        .contains("HTTP/1.1 400", "more precise than microseconds");
+    assertThat(postWrite(action, key, truncatedBody))
+        .contains(expectedOffset)
+        .doesNotContain("error");
   }
 
   @Test

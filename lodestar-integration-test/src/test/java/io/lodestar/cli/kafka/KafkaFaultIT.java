@@ -186,12 +186,12 @@ class KafkaFaultIT {
       Table recovered = fixture.client.openTable("stock");
       IntStream.range(200, 210).forEach(id -> recovered.upsertRow(Row.of("id", id)));
 
+      assertGroupStopsUntilReset(recovered, keptCount);
       // A consumer ignores metadata that is older than its group's offset, and then cannot fetch.
       Polling.waitUntil(
           "every gateway names a new epoch, although only one serves the partition",
           TIMEOUT,
           () -> fetchLeaderEpochs("stock").stream().allMatch(epoch -> epoch > 0));
-      assertGroupStopsUntilReset(recovered, keptCount);
       assertThatThrownBy(() -> ahead.poll(TIMEOUT))
           .hasMessageContaining(KafkaGatewayIT.INVALID_POSITION);
       resumed.seek(partition, new OffsetAndMetadata(keptCount + 5, Optional.of(0), ""));

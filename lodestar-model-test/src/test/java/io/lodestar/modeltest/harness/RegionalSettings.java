@@ -1,5 +1,6 @@
 package io.lodestar.modeltest.harness;
 
+import java.text.DecimalFormatSymbols;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +29,10 @@ public record RegionalSettings(ZoneId zone, Locale locale) {
   public void applyToThisJvm() {
     TimeZone.setDefault(TimeZone.getTimeZone(zone));
     Locale.setDefault(locale);
+  }
+
+  public boolean hasAsciiDigits() {
+    return DecimalFormatSymbols.getInstance(locale).getZeroDigit() == '0';
   }
 
   public RegionalSettings withAsciiDigits() {

@@ -6,6 +6,7 @@ import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.ByteString;
 import io.lodestar.modeltest.model.FilterTerm;
+import io.lodestar.modeltest.model.FilterTerm.Operator;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelRows;
 import io.lodestar.modeltest.model.ModelValues;
@@ -57,11 +58,14 @@ public record JavaIcebergReader(CatalogClient catalog) {
     }
   }
 
-  /** The library has no NaN literal, orders -0.0 below 0.0, and compares UUIDs as signed. */
+  /** The library has no NaN literal, orders -0.0 below 0.0, and orders UUIDs as signed. */
   private static boolean hasSqlSemantics(FilterTerm term) {
-    return !(term.operand() instanceof Float
-        || term.operand() instanceof Double
-        || term.operand() instanceof UUID);
+    return switch (term.operand()) {
+      case Float value -> !value.isNaN() && value != 0;
+      case Double value -> !value.isNaN() && value != 0;
+      case UUID _ -> term.operator() == Operator.EQUAL || term.operator() == Operator.NOT_EQUAL;
+      case null, default -> true;
+    };
   }
 
   private static Expression toExpression(FilterTerm term) {
