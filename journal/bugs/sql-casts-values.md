@@ -1,6 +1,6 @@
 # `sql` cast or printed some values wrongly
 
-Status: open.
+Status: partly fixed by refusals: of a column's literal in an `IN` list, and of a selected infinite constant beside a table's greatest date (`SqlAndImportIT`). Macros and `query` are reclassified as DuckDB's own behavior, which `DuckDbBehaviorTest` shows without Lodestar. The expected failures named below were replaced by those tests.
 
 - **Found by** the model-based test and a developer (a model), and then documented as limits.
 - **Symptom:** `stock = '1.5'` meant `stock = 2`, and a quoted time lost digits. `COPY` to Parquet merged -0.0 with 0.0. Infinite dates printed as finite ones, and `TIME '24:00:00'` failed after rows were printed.

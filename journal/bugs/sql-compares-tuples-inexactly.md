@@ -1,6 +1,6 @@
 # `sql` compares a tuple of constants inexactly
 
-Status: open.
+Status: fixed by a refusal: a comparison of tuples whose plan casts a column is refused (`SqlAndImportIT.refusesToCastAColumnOfATuple`). Beside a view of CSV or a pipe there is no plan, which is reclassified as DuckDB's own behavior (`DuckDbBehaviorTest`). The expected failures named below were replaced by those tests.
 
 - **Found by** a developer (a model), in a test of [floating-point literals](sql-rounds-quoted-float-literal.md). DuckDB 1.5.6 alone shows it too.
 - **Symptom:** `(id, stock) = (2, 1.5)` matches the integer 2, and `(id, price) = (2, '1.251')` the decimal 1.25. `(id, seen) IN ((2, '2027-01-01 00:00'), ...)` and `(id, stock) = (2, '2.0')` match no row, although the separate comparisons do.

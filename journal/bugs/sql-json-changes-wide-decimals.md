@@ -1,6 +1,6 @@
 # `lodestar sql` rounds wide decimals in JSON
 
-Status: open.
+Status: reclassified, not fixed: it is DuckDB's own behavior, which `DuckDbBehaviorTest` shows without Lodestar. The expected failures named below were replaced by those tests.
 
 - **Found by** an independent tester (a model) of the fixes of `sql`. Build 4e0750cc has it too.
 - **Symptom:** The `DECIMAL(18,2)` 1234567890123456.78 is exported exactly, and `COPY FROM`, `read_json` and `IMPORT DATABASE` read it as 1234567890123456.80. `lodestar import` is exact.

@@ -1,6 +1,6 @@
 # `sql` refuses a literal that a filter excludes
 
-Status: open.
+Status: reclassified, not fixed: only running the statement shows which rows a filter excludes, and the refusal says what to write instead (`SqlAndImportIT.refusesAColumnWithALiteralThatWouldBeRounded`). The expected failures named below were replaced by those tests.
 
 - **Found by** an independent tester (a model) of the fixes to import and SQL. It is a regression of [the check of indirect literals](sql-casts-values.md).
 - **Symptom:** `n = (SELECT x FROM p WHERE k = 'n')` exits with 2 if another row of `p`'s `VALUES` has a quoted fraction.

@@ -1,6 +1,6 @@
 # `sql` changes some values that it exports to text and reads again
 
-Status: open.
+Status: `PRAGMA import_database` is refused. The rest is reclassified as DuckDB's own behavior, which `DuckDbBehaviorTest` shows without Lodestar. The expected failures named below were replaced by those tests.
 
 - **Found by** an independent tester (a model) of the fixes to import and SQL, as a lead, and a developer (a model).
 - **Symptom:** Empty strings and bytes became null through `COPY FROM` a CSV file and through `IMPORT DATABASE`. With `EXPORT DATABASE (FORMAT json)`, the byte `\xFF` returned as those four characters. The exit code is 0.

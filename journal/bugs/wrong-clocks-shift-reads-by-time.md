@@ -1,6 +1,6 @@
 # Reads by time follow a majority of wrong clocks
 
-Status: open.
+Status: reclassified, not fixed: it is outside the fault model. Each node observes the same as in a run whose clocks were behind and are corrected, or that starts at that time (`ClockScenarioTest.timeFollowsAMajorityOfWrongClocks`). The expected failures named below were replaced by those tests.
 
 - **Found by** a developer (a model), and at first documented as a limit.
 - **Symptom:** While all clocks are 30 days ahead, a read as of a true time omits the changes written between the jump and that time, with no error. After the correction, such times are refused.

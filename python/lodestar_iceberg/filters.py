@@ -45,6 +45,7 @@ class RowFilter:
         condition: Selects the rows, from columns with the types of `storage_schema`.
         file_filter: Holds for at least those rows.
         columns: Those that `condition` reads.
+        compared_times: The microseconds with which it compares the column `_timestamp`.
     """
 
     def __init__(
@@ -54,6 +55,7 @@ class RowFilter:
         self._case_sensitive = case_sensitive
         self.storage_schema = create_storage_schema(schema)
         self.columns: set[str] = set()
+        self.compared_times: list[int] = []
         self.condition, self.file_filter = self._translate_expression(expression)
 
     def _translate_expression(self, expression: ex.BooleanExpression) -> _Translation:
@@ -73,7 +75,13 @@ class RowFilter:
                 )
                 return ~matches if expression.is_negated else matches, ex.AlwaysTrue()
             case ex.UnboundPredicate(term=ex.Reference(name=name)):
-                return _translate_predicate(expression, self._bind_column(name))
+                field = self._bind_column(name)
+                if field.name == "_timestamp":
+                    self.compared_times.extend(
+                        locate_constant(field, literal).neighbor
+                        for literal in _list_literals(expression)
+                    )
+                return _translate_predicate(expression, field)
         raise TypeError(f"unsupported expression in row_filter: {expression!r}")
 
     def _bind_column(self, name: str) -> pa.Field:
@@ -88,6 +96,12 @@ def create_storage_schema(schema: Schema) -> pa.Schema:
         (field.name, getattr(field.type, "storage_type", field.type))
         for field in schema_to_pyarrow(schema, include_field_ids=False)
     )
+
+
+def _list_literals(predicate: ex.BooleanExpression) -> list[object]:
+    if isinstance(predicate, ex.SetPredicate):
+        return list(predicate.literals)
+    return [predicate.literal] if isinstance(predicate, ex.LiteralPredicate) else []
 
 
 def _translate_predicate(predicate: ex.BooleanExpression, field: pa.Field) -> _Translation:

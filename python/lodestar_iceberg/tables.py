@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import Any, Self
 
+import numpy as np
 import pyarrow as pa
 from pyiceberg.expressions import And
 from pyiceberg.io.pyarrow import schema_to_pyarrow
@@ -25,7 +26,9 @@ class _ExactScan(DataScan):
         return self.update(row_filter=And(self.row_filter, parse_filter(expr)))
 
     def plan_files(self) -> list[FileScanTask]:
-        file_filter = self._bind_filter().file_filter
+        row_filter = self._bind_filter()
+        _check_times(row_filter.compared_times, self.table_metadata.properties)
+        file_filter = row_filter.file_filter
         scan = DataScan(self.table_metadata, self.io, file_filter, snapshot_id=self.snapshot_id)
         return [FileScanTask(task.file, residual=self.row_filter) for task in scan.plan_files()]
 
@@ -57,3 +60,17 @@ class _ExactScan(DataScan):
                 return
             row_count += batch.num_rows
             yield batch
+
+
+def _check_times(times: Sequence[int], properties: dict[str, str]) -> None:
+    """Refuses a time, in microseconds, at which clocks were wrong or unverified."""
+    for text in filter(None, properties.get("lodestar.unreliable-times", "").split(",")):
+        start, end = map(int, text.split(".."))
+        for time in times:
+            if start <= time <= end:
+                raise ValueError(
+                    f"cannot compare _timestamp with {np.datetime64(time, 'us')}Z: clocks were"
+                    " wrong or unverified, so the timestamps are unreliable from"
+                    f" {np.datetime64(max(start, 0), 'us')}Z until {np.datetime64(end, 'us')}Z;"
+                    " use offsets or a time outside that range"
+                )

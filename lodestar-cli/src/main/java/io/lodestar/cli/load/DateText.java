@@ -1,8 +1,11 @@
 package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import io.lodestar.cli.load.InputOptions.DateOrder;
+import io.lodestar.cli.load.Spellings.Evidence;
 import io.lodestar.core.row.IsoTimes;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
@@ -15,8 +18,10 @@ import java.time.Month;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,7 +49,17 @@ final class DateText {
   private static final int MONTH_COUNT = 12;
   private static final int NANOSECOND_DIGIT_COUNT = 9;
 
-  private final InputOptions.@Nullable DateOrder order;
+  private static final Map<String, Evidence> EVIDENCE_BY_SEPARATOR =
+      Map.of(
+          "/",
+          Evidence.DATE_WITH_SLASHES,
+          "-",
+          Evidence.DATE_WITH_HYPHENS,
+          ".",
+          Evidence.DATE_WITH_POINTS);
+
+  private final Map<String, @Nullable DateOrder> ordersByColumn = new HashMap<>();
+  private final @Nullable DateOrder order;
   private final Supplier<Spellings> spellings;
 
   DateText(InputOptions options, Supplier<Spellings> spellings) {
@@ -57,9 +72,65 @@ final class DateText {
       return;
     }
     Matcher fields = YEAR_LAST.matcher(text);
-    if (fields.lookingAt() && Integer.parseInt(fields.group("month")) > MONTH_COUNT) {
-      spellings.addEvidence(Spellings.Evidence.MONTH_FIRST, column);
+    if (!fields.lookingAt()) {
+      return;
     }
+    spellings.addEvidence(
+        requireNonNull(EVIDENCE_BY_SEPARATOR.get(fields.group("separator"))), column);
+    int first = Integer.parseInt(fields.group("day"));
+    int second = Integer.parseInt(fields.group("month"));
+    if (second > MONTH_COUNT) {
+      spellings.addEvidence(Evidence.MONTH_FIRST, column);
+    } else if (first != second) {
+      spellings.addEvidence(
+          first > MONTH_COUNT ? Evidence.DAY_FIRST : Evidence.AMBIGUOUS_DATE, column);
+    }
+  }
+
+  /**
+   * Returns whether the other dates of {@code column} prove {@code evidence} for its ambiguous
+   * ones. Joined files can differ, so each needs its own proof. Mixed separators suggest that a
+   * spreadsheet has converted some of the dates, and so prove nothing.
+   */
+  private static boolean provesOrder(
+      Spellings file, Column column, Evidence evidence, Evidence opposite) {
+    return !file.hasEvidence(opposite)
+        && EVIDENCE_BY_SEPARATOR.values().stream()
+                .filter(separator -> file.hasEvidence(separator, column))
+                .count()
+            == 1
+        && file.streamSections()
+            .allMatch(
+                section ->
+                    section.hasEvidence(evidence, column)
+                        || !section.hasEvidence(Evidence.AMBIGUOUS_DATE, column));
+  }
+
+  private DateOrder inferOrder(Column column, String text, String separator) {
+    Spellings file = spellings.get();
+    DateOrder inferredOrder;
+    if (separator.equals(".")) {
+      // Dates with points put the day first wherever they are customary.
+      inferredOrder = file.hasEvidence(Evidence.MONTH_FIRST) ? null : DateOrder.DMY;
+    } else {
+      inferredOrder =
+          ordersByColumn.computeIfAbsent(column.name(), _ -> findProvenOrder(file, column));
+    }
+    if (inferredOrder == null) {
+      throw new IllegalArgumentException(
+          "column '%s' has the ambiguous date '%s'; pass --date-order dmy or --date-order mdy"
+              .formatted(column.name(), text));
+    }
+    return inferredOrder;
+  }
+
+  private static @Nullable DateOrder findProvenOrder(Spellings file, Column column) {
+    if (provesOrder(file, column, Evidence.DAY_FIRST, Evidence.MONTH_FIRST)) {
+      return DateOrder.DMY;
+    }
+    return provesOrder(file, column, Evidence.MONTH_FIRST, Evidence.DAY_FIRST)
+        ? DateOrder.MDY
+        : null;
   }
 
   /** Returns the value of a DATE or TIMESTAMP column. A time without an offset is UTC. */
@@ -106,22 +177,14 @@ final class DateText {
     int month = parseMonth(fields.group("month"));
     boolean swapsFields = false;
     if (fields.pattern().equals(YEAR_LAST)) {
-      // Dates with points put the day first wherever they are customary.
-      boolean isDecided =
-          order != null
-              || day == month
-              || Math.max(day, month) > MONTH_COUNT
-              || (fields.group("separator").equals(".")
-                  && !spellings.get().hasEvidence(Spellings.Evidence.MONTH_FIRST));
-      checkArgument(
-          isDecided,
-          "column '%s' has the ambiguous date '%s'; pass --date-order dmy or --date-order mdy",
-          column.name(),
-          text);
-      swapsFields =
-          order == null
-              ? month > MONTH_COUNT && !fields.group("separator").equals(".")
-              : order == InputOptions.DateOrder.MDY;
+      String separator = fields.group("separator");
+      if (order != null) {
+        swapsFields = order == DateOrder.MDY;
+      } else if (day == month || Math.max(day, month) > MONTH_COUNT) {
+        swapsFields = month > MONTH_COUNT && !separator.equals(".");
+      } else {
+        swapsFields = inferOrder(column, text, separator) == DateOrder.MDY;
+      }
     }
     LocalDate date =
         LocalDate.of(

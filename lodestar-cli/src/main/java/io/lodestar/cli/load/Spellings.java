@@ -24,7 +24,15 @@ final class Spellings {
     /** A number such as 1,234. */
     AMBIGUOUS_COMMA,
     /** A date such as 01.31.2027. */
-    MONTH_FIRST
+    MONTH_FIRST,
+    /** A date such as 31/01/2027. */
+    DAY_FIRST,
+    /** A date such as 01/02/2027. */
+    AMBIGUOUS_DATE,
+    // The separators of the dates that end with the year.
+    DATE_WITH_SLASHES,
+    DATE_WITH_HYPHENS,
+    DATE_WITH_POINTS
   }
 
   private final SetMultimap<Evidence, String> columnNames;

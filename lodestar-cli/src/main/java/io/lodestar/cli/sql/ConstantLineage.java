@@ -88,9 +88,10 @@ final class ConstantLineage {
   }
 
   private void visitComparisons(JsonNode node, List<Set<String>> input) {
-    if (node.path("expression_class").asText().equals("BOUND_COMPARISON")) {
-      visitOperand(node.path("left"), input);
-      visitOperand(node.path("right"), input);
+    if (node.path("type").asText().startsWith("COMPARE_")) {
+      // The operands of IN are its children.
+      node.forEach(operand -> visitOperand(operand, input));
+      node.path("children").forEach(operand -> visitOperand(operand, input));
     }
     node.forEach(child -> visitComparisons(child, input));
   }

@@ -105,7 +105,9 @@ final class DatabaseExports {
                         .noneMatch(
                             token ->
                                 token.isAnyOf(
-                                    SqlCatalog.ROWS_FUNCTION, SqlCatalog.CHANGES_FUNCTION)))
+                                    SqlCatalog.ROWS_FUNCTION,
+                                    SqlCatalog.CHANGES_FUNCTION,
+                                    AsOfJoinMacro.TIME_COLUMN)))
             .map(statement -> statement.text().strip() + ";\n")
             .collect(Collectors.joining()));
   }

@@ -1,5 +1,10 @@
 package io.lodestar.cli.sql;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.FileInputStream;
@@ -8,6 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -47,6 +53,23 @@ public final class EmbeddedDatabase implements AutoCloseable {
   public void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+    }
+  }
+
+  /**
+   * Evaluates an expression with one parameter. The result is missing if it is too deeply nested.
+   */
+  JsonNode fetchJson(String expression, String argument) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("SELECT " + expression)) {
+      statement.setString(1, argument);
+      ResultSet result = statement.executeQuery();
+      result.next();
+      return JsonMapper.builder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build()
+          .readTree(result.getString(1));
+    } catch (JsonProcessingException e) {
+      return MissingNode.getInstance();
     }
   }
 

@@ -1,14 +1,9 @@
 package io.lodestar.cli.sql;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.core.schema.Schema;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
@@ -67,25 +62,8 @@ final class KeyFilters {
 
   static JsonNode serializePlan(EmbeddedDatabase database, String sql, boolean isOptimized)
       throws SQLException {
-    String json;
-    try (PreparedStatement statement =
-        database
-            .getConnection()
-            .prepareStatement(
-                "SELECT json_serialize_plan(?::VARCHAR, optimize := " + isOptimized + ")")) {
-      statement.setString(1, sql);
-      ResultSet result = statement.executeQuery();
-      result.next();
-      json = result.getString(1);
-    }
-    try {
-      return JsonMapper.builder()
-          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-          .build()
-          .readTree(json);
-    } catch (JsonProcessingException e) {
-      return MissingNode.getInstance();
-    }
+    return database.fetchJson(
+        "json_serialize_plan(?::VARCHAR, optimize := " + isOptimized + ")", sql);
   }
 
   /** Visits every node, so that no scan is missed. {@code parent} is the enclosing object. */

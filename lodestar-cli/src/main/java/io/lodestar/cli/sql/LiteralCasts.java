@@ -111,40 +111,6 @@ final class LiteralCasts {
                         && statement.getToken(token.parentIndex() - 1).isAnyOf("USING")));
   }
 
-  /** The plan compares a tuple's literal as text, but the optimizer may cast and round it. */
-  private void collectTupleUses(JsonNode first, JsonNode second) {
-    JsonNode left = removeTupleCast(first);
-    JsonNode right = removeTupleCast(second);
-    if (!isTuple(left) || !isTuple(right)) {
-      return;
-    }
-    for (int index = 0; index < left.path("children").size(); index++) {
-      JsonNode leftElement = left.path("children").path(index);
-      JsonNode rightElement = right.path("children").path(index);
-      collectFloatingPointUse(leftElement, rightElement);
-      collectFloatingPointUse(rightElement, leftElement);
-      collectTupleUses(leftElement, rightElement);
-    }
-  }
-
-  private void collectFloatingPointUse(JsonNode operand, JsonNode otherOperand) {
-    String type = formatType(otherOperand.path("return_type"));
-    if (isTextConstant(operand) && type.matches("FLOAT|DOUBLE")) {
-      addConstantUse(operand, type, /* isCompared= */ true);
-    }
-  }
-
-  private static JsonNode removeTupleCast(JsonNode node) {
-    return isTuple(node.path("child"))
-            && node.path("query_location").equals(node.at("/child/query_location"))
-        ? node.path("child")
-        : node;
-  }
-
-  private static boolean isTuple(JsonNode node) {
-    return node.path("name").asText().equals("row");
-  }
-
   private void addConstantUse(JsonNode constant, String type, boolean isCompared) {
     String content = constant.at("/value/value").asText();
     int index = findTokenIndex(constant);
@@ -175,10 +141,6 @@ final class LiteralCasts {
       // A join's condition has its operator in the field "comparison".
       boolean isComparison =
           node.path("type").asText().startsWith("COMPARE_") || node.has("comparison");
-      if (isComparison) {
-        collectTupleUses(node.path("left"), node.path("right"));
-        node.path("children").forEach(element -> collectTupleUses(node.at("/children/0"), element));
-      }
       node.properties()
           .forEach(field -> collectUses(field.getValue(), field.getKey(), isComparison));
     }
@@ -218,7 +180,7 @@ final class LiteralCasts {
         && node.at("/return_type/id").asText().equals(TEXT_TYPE);
   }
 
-  private static String formatType(JsonNode type) {
+  static String formatType(JsonNode type) {
     String name = type.path("id").asText();
     return name.equals("DECIMAL")
         ? "DECIMAL(%s,%s)"

@@ -69,6 +69,17 @@ final class PlanExpressions {
             .toList());
   }
 
+  /** Returns the column of {@code scan} to which {@code expression} refers, or an empty string. */
+  static String findColumnName(JsonNode scan, JsonNode expression) {
+    if (!expression.path("type").asText().equals("BOUND_REF")
+        || !scan.path("projection_ids").isEmpty()) {
+      return "";
+    }
+    JsonNode field =
+        scan.path("column_indexes").path(expression.path("index").asInt()).path("index");
+    return scan.path("names").path(field.asInt(-1)).asText();
+  }
+
   /** Returns the key column whose value {@code operand} has, or null. */
   private @Nullable Column findKeyColumn(JsonNode operand) {
     String type = operand.path("type").asText();
@@ -77,13 +88,7 @@ final class PlanExpressions {
         type.equals("BOUND_FUNCTION") && operand.path("name").asText().equals("from_base64");
     JsonNode reference =
         isCast ? operand.path("child") : isDecoding ? operand.path("children").path(0) : operand;
-    if (!reference.path("type").asText().equals("BOUND_REF")
-        || !scan.path("projection_ids").isEmpty()) {
-      return null;
-    }
-    JsonNode field =
-        scan.path("column_indexes").path(reference.path("index").asInt()).path("index");
-    String name = scan.path("names").path(field.asInt(-1)).asText();
+    String name = findColumnName(scan, reference);
     if (!schema.getPrimaryKey().contains(name)) {
       return null;
     }

@@ -43,9 +43,7 @@ final class QuotedLiterals {
       Pattern.compile("U?(?:INTEGER|[A-Z]+INT)|DECIMAL\\(\\d+, ?(\\d+)\\)");
   private static final Pattern OPERATOR_OR_NUMBER =
       Pattern.compile("(?i)\\p{Punct}|\\d+|AND|BETWEEN|DISTINCT|FROM|IN|IS|NOT|WHEN");
-  private static final String[] FOLLOWING_OPERATORS = {
-    "=", "<", ">", "!", "BETWEEN", "IN", "IS", "NOT"
-  };
+  static final String[] FOLLOWING_OPERATORS = {"=", "<", ">", "!", "BETWEEN", "IN", "IS", "NOT"};
 
   private QuotedLiterals() {}
 
@@ -69,6 +67,7 @@ final class QuotedLiterals {
         probe = plans.isEmpty() ? probe : withoutScans;
       }
     }
+    TupleComparisons.checkComparisons(plans);
     List<Integer> probeIndexes = findCandidates(probe);
     Map<Integer, String> exactTexts =
         formatUses(probe, LiteralCasts.findUses(database.getConnection(), probe, plans));

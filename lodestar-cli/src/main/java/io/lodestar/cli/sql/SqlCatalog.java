@@ -3,18 +3,27 @@ package io.lodestar.cli.sql;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Suppliers;
+import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.TableScan;
 import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.routing.TableDefinition;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.history.UnreliableTimes;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.FileLayout;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -27,14 +36,15 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBTableFunctionBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Defines {@code NAME}, {@code NAME_changelog}, {@code NAME_as_of(time)}, {@code
- * NAME_changelog_since(time)} and {@link VersionsMacro} for the tables of a cluster. A table's
- * schema and end offsets are fixed at first use, so all references to it agree.
+ * NAME_changelog_since(time)} , {@link VersionsMacro} and {@link AsOfJoinMacro} for the tables of a
+ * cluster. A table's schema and end offsets are fixed at first use, so all references to it agree.
  */
 final class SqlCatalog {
   private static final String CHANGELOG_SUFFIX = "_changelog";
@@ -45,7 +55,11 @@ final class SqlCatalog {
   private static final Pattern UNKNOWN_TABLE = Pattern.compile("Catalog Error: Table ");
   private static final Pattern UNKNOWN_COLUMN = Pattern.compile("Binder Error: .*[Cc]olumn");
 
-  private record OpenTable(Table table, Schema schema, Supplier<TablePosition> endOffsets) {}
+  private record OpenTable(
+      Table table,
+      Schema schema,
+      Supplier<TablePosition> endOffsets,
+      Supplier<UnreliableTimes> unreliableTimes) {}
 
   private final Lodestar client;
   private final EmbeddedDatabase database;
@@ -86,6 +100,7 @@ final class SqlCatalog {
               openTable(name).schema(),
               formatQuery(
                   CHANGES_FUNCTION, name, changes, formatMicros("_start"), formatMicros("_end"))));
+      database.execute(AsOfJoinMacro.createSql(name, openTable(name).schema()));
       String changelog = name + CHANGELOG_SUFFIX;
       // A table that is itself named NAME_changelog takes precedence.
       if (!foldedNames.contains(foldCase(changelog))) {
@@ -108,6 +123,57 @@ final class SqlCatalog {
                     ? openTable(source.table()).schema()
                     : null);
     return !keyFilters.isEmpty();
+  }
+
+  Set<String> getTableNames() {
+    return tables.keySet();
+  }
+
+  /**
+   * Refuses a comparison of a changelog's timestamps with an unreliable time. Only a statement on a
+   * table that has such times is planned for this.
+   *
+   * @param script the text that can define the statement's views and macros
+   */
+  void checkTimestampConditions(String script, SqlText statement, boolean mayReadPipe)
+      throws SQLException {
+    var words = new QueryWords(script);
+    if (!words.containsWord(FileLayout.TIMESTAMP.name())) {
+      return;
+    }
+    List<String> affectedTables =
+        tables.keySet().stream()
+            .filter(
+                name ->
+                    words.containsWord(name + CHANGELOG_SUFFIX)
+                        || words.containsWord(name + CHANGELOG_SUFFIX + "_since"))
+            .filter(name -> !openTable(name).unreliableTimes().get().ranges().isEmpty())
+            .toList();
+    if (affectedTables.isEmpty()) {
+      return;
+    }
+    JsonNode plans =
+        mayReadPipe
+            ? MissingNode.getInstance()
+            : KeyFilters.fetchPlan(database, statement.text()).path("plans");
+    TimestampConditions.visitComparedTimes(
+        plans,
+        (table, micros) ->
+            checkTimes(
+                table,
+                micros,
+                micros,
+                "cannot compare _timestamp with " + Timestamps.toInstant(micros)));
+    if (plans.isEmpty()
+        && new QueryWords(statement.text()).containsWord(FileLayout.TIMESTAMP.name())) {
+      affectedTables.forEach(
+          table ->
+              checkTimes(
+                  table,
+                  Long.MIN_VALUE,
+                  Long.MAX_VALUE,
+                  "cannot check the uses of _timestamp in an invalid statement, or in one that reads CSV, JSON or a pipe (load those into a table first)"));
+    }
   }
 
   /** Returns whether {@code query} names a defined table that has a BYTES column. */
@@ -203,7 +269,16 @@ final class SqlCatalog {
       checkArgument(!time.isAfter(endTime), "the start %s is after the end %s", time, endTime);
       start = new StreamStart.AtTime(time.plus(1, ChronoUnit.MICROS));
       endOffsets =
-          () -> open.table().newScan().selectColumns().asOfTime(endTime).plan().getEndOffsets();
+          () -> {
+            TablePosition ends =
+                open.table().newScan().selectColumns().asOfTime(endTime).plan().getEndOffsets();
+            checkTimes(
+                name,
+                Timestamps.toMicros(time),
+                Timestamps.toMicros(endTime),
+                "the versions would have wrong intervals");
+            return ends;
+          };
     }
     return new ChangelogRelation(
         open.table(),
@@ -223,8 +298,29 @@ final class SqlCatalog {
           return new OpenTable(
               table,
               table.getSchema(),
-              Suppliers.memoize(() -> table.newScan().selectColumns().plan().getEndOffsets()));
+              Suppliers.memoize(() -> table.newScan().selectColumns().plan().getEndOffsets()),
+              Suppliers.memoize(() -> fetchUnreliableTimes(table)));
         });
+  }
+
+  private static UnreliableTimes fetchUnreliableTimes(Table table) {
+    TableContext context = getContext(table);
+    List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
+    return context.getClient().await(() -> new OffsetFinder(context).findUnreliableTimes(buckets));
+  }
+
+  /** Refuses {@code subject} unless the timestamps resolve each time in a range. */
+  private void checkTimes(String table, long minMicros, long maxMicros, String subject) {
+    openTable(table)
+        .unreliableTimes()
+        .get()
+        .findOverlap(minMicros, maxMicros)
+        .ifPresent(
+            range -> {
+              throw new LodestarException(
+                  ErrorCode.FAILED_PRECONDITION,
+                  subject + ": " + range.describeCause("table '" + table + "'"));
+            });
   }
 
   private static String foldCase(String text) {

@@ -85,7 +85,11 @@ public final class SqlCommand implements Callable<Integer> {
     // A macro or a variable can supply the literal of another statement.
     boolean checksLiterals =
         statements.stream()
-            .anyMatch(statement -> !QuotedLiterals.findCandidates(statement).isEmpty());
+            .anyMatch(
+                statement ->
+                    !QuotedLiterals.findCandidates(statement).isEmpty()
+                        || TupleComparisons.mayCompareTuple(statement));
+    infiniteTimes.observeScript(database, statements);
     boolean hasDefinedPipe = false;
     for (int index = 0; index < statements.size(); index++) {
       if (statements.get(index).getToken(0).isAnyOf("IMPORT")
@@ -93,6 +97,11 @@ public final class SqlCommand implements Callable<Integer> {
         continue;
       }
       SqlText statement = preparedQueries.expandStatement(statements.get(index));
+      checkArgument(
+          !statement.getToken(0).isAnyOf("PRAGMA")
+              || !statement.getToken(1).getContent().equalsIgnoreCase("import_database"),
+          "PRAGMA import_database would leave the bytes in JSON files escaped; use IMPORT DATABASE");
+      AsOfJoinMacro.computeRanges(database, catalog.getTableNames(), statement);
       SqlText exactStatement = statement;
       if (checksLiterals && !hasDefinedPipe && !statement.getToken(0).isAnyOf("PREPARE")) {
         exactStatement = copyPipes(database, statement);
@@ -103,6 +112,8 @@ public final class SqlCommand implements Callable<Integer> {
         exactStatement = copyPipes(database, statement);
       }
       hasDefinedPipe |= exactStatement.definesPipe();
+      catalog.checkTimestampConditions(
+          query, exactStatement, hasDefinedPipe || exactStatement.mayReadPipe());
       exactStatement = jsonInputs.prepareStatement(exactStatement);
       if (!hasDefinedPipe) {
         exactStatement = TextExports.rewriteStatement(database, exactStatement);

@@ -51,6 +51,8 @@ class AmbiguousInputTest {
       DOUBLE | 1.234e3 1,234.5e1     | 1234.0 12345.0
       INT    | 1.234 1.234.567       | 1234 1234567
       DATE   | 01.02.2027 13.02.2027 | 2027-02-01 2027-02-13
+      DATE | 01/02/2027 13/02/2027 | 2027-02-01 2027-02-13
+      DATE | 01-02-2027 02-13-2027 2027-03-04 | 2027-01-02 2027-02-13 2027-03-04
       """)
   void readsTheSameValuesInEveryRowOrder(String type, String texts, String expected)
       throws IOException {
@@ -70,6 +72,10 @@ class AmbiguousInputTest {
       DOUBLE | 1.234 5,678           | --decimal-separator
       DOUBLE | 1.234 "7 2,50         | line 3
       DATE   | 01.02.2027 01.13.2027 | --date-order
+      DATE   | 01/02/2027 03/04/2027 05/05/2027 | --date-order
+      DATE   | 01/02/2027 13/02/2027 02/13/2027 | --date-order
+      DATE   | 01-02-2027 02/13/2027 | --date-order
+      DATE   | 01/02/2027 13.02.2027 | --date-order
       """)
   void refusesTheFirstRowIfALaterOneMakesItAmbiguous(String type, String texts, String message) {
     assertThatThrownBy(() -> readRows("v " + type, "id\tv\n1\t" + texts.replace(" ", "\n1\t")))
@@ -84,6 +90,17 @@ class AmbiguousInputTest {
   void refusesTheOtherDecimalSeparatorBeforeAnExponent(DecimalSeparator separator, String text) {
     options.decimalSeparator = separator;
     assertThatThrownBy(() -> readRows("v DOUBLE", "id\tv\n1\t" + text)).hasMessageContaining(text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,due,paid\n1,01/02/2027,13/02/2027\n",
+        "id,due,paid\n1,01/02/2027,\nid,due,paid\n2,13/02/2027,\n"
+      })
+  void takesNoDateOrderFromAnotherColumnOrAJoinedFile(String text) {
+    assertThatThrownBy(() -> readRows("due DATE, paid DATE", text))
+        .hasMessageContaining("--date-order");
   }
 
   @Test

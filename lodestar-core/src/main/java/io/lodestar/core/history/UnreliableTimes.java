@@ -39,11 +39,17 @@ public record UnreliableTimes(List<Range> ranges, @Nullable Range regression) {
 
     /** Returns the error message for {@code timeMicros}, which is in this range. */
     public String describeRefusal(int bucket, long timeMicros) {
+      return "time "
+          + Timestamps.toInstant(timeMicros)
+          + " cannot be resolved: "
+          + describeCause("bucket " + bucket);
+    }
+
+    /** {@code owner} names the bucket or table that has this range. */
+    public String describeCause(String owner) {
       return String.format(
-          "time %s cannot be resolved: clocks were wrong or unverified, so the timestamps of bucket"
-              + " %d are unreliable from %s until %s; use offsets or a time outside that range",
-          Timestamps.toInstant(timeMicros),
-          bucket,
+          "clocks were wrong or unverified, so the timestamps of %s are unreliable from %s until %s; use offsets or a time outside that range",
+          owner,
           startMicros <= 0 ? "its start" : Timestamps.toInstant(startMicros),
           endMicros == OPEN_END ? "now" : Timestamps.toInstant(endMicros));
     }
@@ -77,9 +83,19 @@ public record UnreliableTimes(List<Range> ranges, @Nullable Range regression) {
 
   /** Returns the unreliable range that contains {@code timeMicros}. */
   public Optional<Range> findRange(long timeMicros) {
+    return findOverlap(timeMicros, timeMicros);
+  }
+
+  /** Returns the first unreliable range with a time from {@code minMicros} to {@code maxMicros}. */
+  public Optional<Range> findOverlap(long minMicros, long maxMicros) {
     return confirmRegression().ranges.stream()
-        .filter(range -> range.startMicros <= timeMicros && timeMicros <= range.endMicros)
+        .filter(range -> range.startMicros <= maxMicros && minMicros <= range.endMicros)
         .findFirst();
+  }
+
+  /** Returns the times that are unreliable in any of {@code parts}, with no regression. */
+  public static UnreliableTimes uniteAll(Stream<UnreliableTimes> parts) {
+    return parts.map(UnreliableTimes::confirmRegression).reduce(NONE, UnreliableTimes::addAll);
   }
 
   public boolean hasOpenRange() {

@@ -1,6 +1,7 @@
 package io.lodestar.core.stream;
 
 import io.lodestar.core.history.HistoryRpcs.TableReference;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
@@ -56,7 +57,8 @@ public final class StreamRpcs {
       int epoch,
       long epochStartOffset,
       int lastReplacingEpoch,
-      int term) {}
+      int term,
+      List<UnreliableTimes.Range> unreliableTimes) {}
 
   public record OffsetResponse(List<BucketOffsets> buckets) {}
 

@@ -149,6 +149,16 @@ public final class RowsView {
         Timestamps.toInstant(minTimestamp),
         Timestamps.toInstant(maxTimestamp));
     checkTiered(index, endOffsets, maxTimestamp);
+    index
+        .getHead()
+        .tiered()
+        .uniteUnreliableTimes()
+        .findOverlap(minTimestamp, maxTimestamp)
+        .ifPresent(
+            range -> {
+              throw new IllegalArgumentException(
+                  "the versions would have wrong intervals: " + range.describeCause("the table"));
+            });
     return new RowsView(
         index,
         TableKind.BASES,

@@ -2,6 +2,7 @@ package io.lodestar.history.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.history.UnreliableTimes;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,11 @@ public record Frontier(long[] offsets, long[] timestamps, SortedMap<Integer, Log
 
   public LogSummary getLog(int bucket) {
     return logs.getOrDefault(bucket, LogSummary.EMPTY);
+  }
+
+  /** Returns the times that the timestamps of any bucket cannot resolve. */
+  public UnreliableTimes uniteUnreliableTimes() {
+    return UnreliableTimes.uniteAll(logs.values().stream().map(LogSummary::unreliableTimes));
   }
 
   /** Returns the position after {@code files}, whose ranges must continue this one in order. */

@@ -83,6 +83,19 @@ class IcebergPackageIT {
   }
 
   @Test
+  void sparkSqlDerivesTheRangeAsDocumented() throws IOException {
+    String events = prices.formatEvents("TIMESTAMP");
+    evaluate(formatSql("DECLARE relation STRING"));
+    evaluate(
+        formatSql(
+            "SET VARIABLE relation = (SELECT format_string('lodestar.default.`prices@%s..%s`', date_format(min(event_time), FORMAT), date_format(max(event_time), FORMAT)) FROM "
+                    .replace("FORMAT", "\\\"yyyy-MM-dd'T'HH:mm:ss.SSSSSSXXX\\\"")
+                + events
+                + ")"));
+    prices.verifyJoin(evaluate(formatSql(PriceHistory.formatJoin(events, "IDENTIFIER(relation)"))));
+  }
+
+  @Test
   void joinKeepsEventsWithoutTimeAndRefusesWhatItCannotAnswer() throws IOException {
     String event = "SELECT 9 shop, 'sku0' sku, %s event_time";
     assertThat(evaluate(formatJoin(event.formatted("CAST(NULL AS TIMESTAMP)"), "")))

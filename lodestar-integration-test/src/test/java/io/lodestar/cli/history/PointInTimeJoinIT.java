@@ -9,6 +9,7 @@ import io.lodestar.history.blob.BlobStore;
 import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,53 @@ class PointInTimeJoinIT {
         runQuery(PriceHistory.formatJoin(prices.formatEvents("TIMESTAMPTZ"), versions))
             .expectExitCode(0)
             .getLines());
+  }
+
+  @Test
+  void joinDerivesItsRangeFromTheEvents() {
+    String script = "CREATE VIEW orders AS FROM %s; FROM prices_join_as_of(orders, event_time)";
+    prices.verifyJoin(
+        runQuery(script.formatted(prices.formatEvents("TIMESTAMPTZ")))
+            .expectExitCode(0)
+            .getLines());
+  }
+
+  @Test
+  void joinReadsEventsFromAFileAndKeepsThoseWithoutATime(@TempDir Path output) {
+    Path file = output.resolve("orders.parquet");
+    runQuery("COPY (SELECT 1 shop, 'sku0' sku, NULL::TIMESTAMP placed) TO '%s'".formatted(file))
+        .expectExitCode(0);
+    assertThat(
+            runQuery("SELECT shop, price FROM Prices_Join_As_Of('%s', placed)".formatted(file))
+                .expectExitCode(0)
+                .getLines())
+        .hasToString("[{\"shop\":1,\"price\":null}]");
+  }
+
+  @Test
+  void joinRefusesEventsThatItCannotAnswer() {
+    String events = "CREATE VIEW orders AS SELECT 1 shop, 'sku0' sku, TIMESTAMPTZ '%s' placed; ";
+    String join = "FROM prices_join_as_of(orders, placed)";
+    Map<String, String> messagesByScript =
+        Map.of(
+            "CREATE VIEW orders AS SELECT 1 shop, 'sku0' sku, unnest(['%s', '%s']::TIMESTAMPTZ[]) placed; "
+                        .formatted(prices.getExpiredTime(), prices.getEnd())
+                    + join,
+                "retention",
+            events.formatted("2200-01-01") + join, "future",
+            "WITH orders AS (SELECT 1 shop, 'sku0' sku, now() placed) " + join,
+                "not of a WITH clause",
+            // The range is that of the view, but the statement reads its own clause.
+            events.formatted(prices.getEnd())
+                    + "WITH orders AS (SELECT 1 shop, 'sku0' sku, now() placed) "
+                    + join,
+                "outside the range");
+    messagesByScript.forEach(
+        (script, message) -> {
+          CliRun run = runQuery(script);
+          assertThat(run.exitCode()).as(script).isNotZero();
+          assertThat(run.err()).contains(message);
+        });
   }
 
   @Test

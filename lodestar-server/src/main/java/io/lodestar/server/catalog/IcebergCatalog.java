@@ -4,6 +4,7 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
@@ -35,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,17 +182,30 @@ public final class IcebergCatalog implements HttpHandler {
           checkLag(name, table, index);
         }
         long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
-        return createResponse(
-            index,
-            kind,
+        ObjectNode metadata =
             IcebergTables.createMetadata(
-                index.getStore(), index.getHead(), kind, getSchema(table, index), oldestMillis));
+                index.getStore(), index.getHead(), kind, getSchema(table, index), oldestMillis);
+        // A view's own conditions on the timestamps, under a pinned name, only prune files.
+        if (parts.group(4) == null) {
+          addUnreliableTimes(metadata, index);
+        }
+        return createResponse(index, kind, metadata);
       }
     }
     throw new CatalogException(
         404,
         "NoSuchTableException",
         "Table does not exist: " + name + (isView(call, name) ? "; " + describeView(name) : ""));
+  }
+
+  private static void addUnreliableTimes(ObjectNode metadata, RangeIndex index) {
+    String ranges =
+        index.getHead().tiered().uniteUnreliableTimes().ranges().stream()
+            .map(range -> range.startMicros() + ".." + range.endMicros())
+            .collect(Collectors.joining(","));
+    if (!ranges.isEmpty()) {
+      metadata.withObjectProperty("properties").put("lodestar.unreliable-times", ranges);
+    }
   }
 
   /** Returns the changelog with which the SQL of the commit {@code pinned} gives current rows. */

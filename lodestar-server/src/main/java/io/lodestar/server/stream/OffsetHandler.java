@@ -58,7 +58,8 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                 0,
                 0,
                 0,
-                TermLog.UNKNOWN));
+                TermLog.UNKNOWN,
+                List.of()));
       } else {
         // A writer verifies its epochs by the end offsets, which its results reveal anyway.
         String name = changelog.getTable().name();
@@ -189,6 +190,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         changelog.getEpoch().number(),
         changelog.getEpoch().commonEndOffset(),
         changelog.getEpoch().lastReplacingNumber(),
-        findTerm(changelog, termOffset));
+        findTerm(changelog, termOffset),
+        changelog.getUnreliableTimes().confirmRegression().ranges());
   }
 }

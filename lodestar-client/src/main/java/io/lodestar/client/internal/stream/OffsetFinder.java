@@ -13,6 +13,7 @@ import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.history.TermLog;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
 import io.lodestar.core.stream.StreamRpcs.OffsetKind;
@@ -47,6 +48,16 @@ public final class OffsetFinder {
   public CompletableFuture<TablePosition> findEndOffsets(List<Integer> buckets) {
     return queryAll(buckets, OffsetKind.END, 0)
         .thenApply(answers -> toPosition(answers, BucketOffsets::offset));
+  }
+
+  /** Returns the times that the timestamps of any of {@code buckets} cannot resolve. */
+  public CompletableFuture<UnreliableTimes> findUnreliableTimes(List<Integer> buckets) {
+    return queryAll(buckets, OffsetKind.END, 0)
+        .thenApply(
+            answers ->
+                UnreliableTimes.uniteAll(
+                    answers.values().stream()
+                        .map(answer -> new UnreliableTimes(answer.unreliableTimes(), null))));
   }
 
   /** Returns the first offsets that have not expired. */

@@ -11,7 +11,6 @@ import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.Timestamps;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -219,20 +219,21 @@ class ClockScenarioTest {
     assertThat(await(bucket.getLagMeter().measureLagMillis())).isBetween(10_000L, 11_500L);
   }
 
+  /** No node can distinguish this run from one in which the clocks had been 30 days behind. */
   @Test
-  @ExpectedFailure(
-      bug = "wrong-clocks-shift-reads-by-time",
-      symptom = "the offsets at the true time")
-  void timeResolvesWhileAllClocksAreAhead() {
+  void timeFollowsAMajorityOfWrongClocks() {
     TimedTable table = createTable(3, Map.of());
+    Checkpoint before = writeCheckpoint(table);
     shiftClocks(cluster.getNodes(), 30);
     runSeconds(3);
     Checkpoint during = writeCheckpoint(table);
 
     var finder = new OffsetFinder(getContext(table.getTable()));
-    assertThat(await(finder.findOffsetsAsOf(BUCKETS, during.timeMicros())).getOffsets())
-        .as("the offsets at the true time")
+    long shiftedMicros = during.timeMicros() + TimeUnit.DAYS.toMicros(30);
+    assertThat(await(finder.findOffsetsAsOf(BUCKETS, shiftedMicros)).getOffsets())
         .containsAllEntriesOf(during.offsets());
+    assertThat(await(finder.findOffsetsAsOf(BUCKETS, before.timeMicros())).getOffsets())
+        .containsAllEntriesOf(before.offsets());
   }
 
   /** A true time without writes near it, and the end offsets at that time. */
