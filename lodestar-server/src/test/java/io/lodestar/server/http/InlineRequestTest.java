@@ -8,6 +8,7 @@ import io.lodestar.core.runtime.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -43,7 +44,7 @@ class InlineRequestTest {
           return response;
         });
     endpoint.markStarted();
-    socket = new Socket("127.0.0.1", endpoint.getPort());
+    socket = new Socket(InetAddress.getLoopbackAddress(), endpoint.getPort());
     input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
   }
 
@@ -125,7 +126,7 @@ class InlineRequestTest {
   private String readResponse() throws IOException {
     statusLine = input.readLine();
     int length = 0;
-    for (String line; !(line = input.readLine()).isEmpty(); ) {
+    for (String line = input.readLine(); !line.isEmpty(); line = input.readLine()) {
       if (line.startsWith("Content-Length: ")) {
         length = Integer.parseInt(line.substring(line.indexOf(' ') + 1));
       }
