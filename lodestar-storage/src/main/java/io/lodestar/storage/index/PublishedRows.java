@@ -53,7 +53,8 @@ public final class PublishedRows {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !owner.isAbandoned; attempt++) {
       int sequence = table.beginRead(hash);
       ProbeResult result = copyUnvalidatedRow(hash, key, buffer);
-      if (table.endRead(hash, sequence) && !owner.hasUnpublishedPuts && !owner.isAbandoned) {
+      // In this order the row was current at a moment without unpublished puts.
+      if (!owner.hasUnpublishedPuts && table.endRead(hash, sequence) && !owner.isAbandoned) {
         row.wrap(buffer, 0);
         return result;
       }

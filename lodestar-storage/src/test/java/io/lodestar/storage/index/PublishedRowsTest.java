@@ -93,6 +93,35 @@ class PublishedRowsTest {
     assertThat(index.isResident()).isEqualTo(pairCount < 1000);
   }
 
+  /** A batch may change a row twice. Only its last state ever existed. */
+  @Test
+  void concurrentReaderSeesNoIntermediateRowOfAnEntry() {
+    PublishedRows rows = index.publishRows();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              var buffer = new byte[1000];
+              while (isWriting) {
+                long version = readVersion(rows, 0, buffer);
+                assertThat(version == NO_ANSWER || version % 2 == 0).as("%d", version).isTrue();
+              }
+            },
+            task -> Thread.ofPlatform().start(task));
+    try {
+      for (long version = 1; version < 1_000_000 && !reader.isDone(); version++) {
+        putRow(0, version);
+        var unused = index.probe(new byte[8], 0, 8, 0, new IndexRow());
+        if (version % 2 == 0) {
+          assertThat(index.publishRows()).isSameAs(rows);
+          harness.runTasks(1);
+        }
+      }
+    } finally {
+      isWriting = false;
+    }
+    reader.join();
+  }
+
   private CompletableFuture<Void> startReader(
       PublishedRows rows, AtomicLongArray versions, int seed) {
     return CompletableFuture.runAsync(
