@@ -12,6 +12,7 @@ from lodestar_iceberg.checksums import VerifiedFile
 from lodestar_iceberg.filters import RowFilter
 
 _BUCKET_FIELD_ID = 1
+_FIELD_ID_KEY = b"PARQUET:field_id"
 
 # Files of this total length are decoded at the same time.
 _MAX_CALL_BYTES = 128 << 20
@@ -46,18 +47,52 @@ def read_files(
 def _read_file(
     io: FileIO, task: FileScanTask, columns: set[str], row_filter: RowFilter
 ) -> pa.Table:
-    """Reads the row groups that may match. A column that the file predates is null."""
+    """Reads the row groups that may match. A column that the file predates is null.
+
+    The file can have other names and narrower types, so its columns are found by field id.
+    """
     schema = row_filter.storage_schema
-    partition = None
-    if "_base_offset" in schema.names:
-        partition = ds.field("_base_offset") == task.file.partition[1]
     with io.new_input(task.file.file_path).open() as stream:
         file = VerifiedFile(stream, task.file.file_size_in_bytes)
         file_format = ds.ParquetFileFormat(pre_buffer=False, arrow_extensions_enabled=False)
-        whole = file_format.make_fragment(file.buffer, partition_expression=partition)
-        fragment = whole.subset(row_filter.condition, schema)
-        file.fetch_chunks(whole.metadata, [group.id for group in fragment.row_groups], columns)
-    return fragment.to_table(schema, columns=list(columns))
+        whole = file_format.make_fragment(file.buffer)
+        fields_by_id = {
+            int(field.metadata[_FIELD_ID_KEY]): field for field in whole.physical_schema
+        }
+        sources = {name: fields_by_id.get(row_filter.field_ids[name]) for name in columns}
+        fragment = _prune_row_groups(whole, sources, row_filter)
+        source_names = [source.name for source in sources.values() if source is not None]
+        file.fetch_chunks(whole.metadata, [group.id for group in fragment.row_groups], source_names)
+    stored = fragment.to_table(whole.physical_schema, columns=source_names)
+    arrays = {}
+    for name, source in sources.items():
+        column_type = schema.field(name).type
+        if source is not None:
+            arrays[name] = stored[source.name].cast(column_type)
+        else:
+            value = task.file.partition[1] if name == "_base_offset" else None
+            arrays[name] = pa.repeat(pa.scalar(value, column_type), stored.num_rows)
+    return pa.table(arrays)
+
+
+def _prune_row_groups(
+    fragment: ds.ParquetFileFragment, sources: dict[str, pa.Field | None], row_filter: RowFilter
+) -> ds.ParquetFileFragment:
+    """Arrow finds statistics by name, so it prunes only if the filter's columns kept theirs."""
+    stored_names = set(fragment.physical_schema.names)
+    for name in row_filter.columns:
+        source = sources[name]
+        if source is None:
+            is_unchanged = name not in stored_names
+        else:
+            is_unchanged = (source.name, source.type) == (
+                name,
+                row_filter.storage_schema.field(name).type,
+            )
+        if not is_unchanged:
+            return fragment
+    schema = pa.schema(row_filter.storage_schema.field(name) for name in row_filter.columns)
+    return fragment.subset(row_filter.condition, schema)
 
 
 def _split_tasks(tasks: Iterable[FileScanTask]) -> Iterator[list[FileScanTask]]:

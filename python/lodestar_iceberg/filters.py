@@ -46,6 +46,7 @@ class RowFilter:
         file_filter: Holds for at least those rows.
         columns: Those that `condition` reads.
         compared_times: The microseconds with which it compares the column `_timestamp`.
+        field_ids: The id of each of the schema's columns, by name.
     """
 
     def __init__(
@@ -54,6 +55,7 @@ class RowFilter:
         self._schema = schema
         self._case_sensitive = case_sensitive
         self.storage_schema = create_storage_schema(schema)
+        self.field_ids = {field.name: field.field_id for field in schema.fields}
         self.columns: set[str] = set()
         self.compared_times: list[int] = []
         self.condition, self.file_filter = self._translate_expression(expression)

@@ -16,7 +16,9 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.core.security.Grant;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,8 +42,10 @@ public final class Admin {
 
   private final ClientContext context;
   private final GenerationResolver generations;
+  private final Function<String, CompletableFuture<Table>> tableOpener;
 
-  Admin(ClientContext context) {
+  Admin(ClientContext context, Function<String, CompletableFuture<Table>> tableOpener) {
+    this.tableOpener = tableOpener;
     this.context = context;
     generations = new GenerationResolver(context);
   }
@@ -202,12 +206,50 @@ public final class Admin {
   }
 
   public CompletableFuture<TableInfo> addColumnAsync(String table, Column column) {
+    return alterColumnsAsync(table, new SchemaChange.AddColumn(column));
+  }
+
+  /**
+   * Removes a column that is not in the key. No read shows it any more, not even of older changes.
+   */
+  @CanIgnoreReturnValue
+  public TableInfo dropColumn(String table, String column) {
+    return alterColumns(table, new SchemaChange.DropColumn(column));
+  }
+
+  @CanIgnoreReturnValue
+  public TableInfo renameColumn(String table, String column, String newName) {
+    return alterColumns(table, new SchemaChange.RenameColumns(Map.of(column, newName)));
+  }
+
+  /** Changes INT to BIGINT, FLOAT to DOUBLE, or raises a decimal's precision, outside the key. */
+  @CanIgnoreReturnValue
+  public TableInfo widenColumn(String table, String column, DataType type) {
+    return alterColumns(table, new SchemaChange.WidenColumn(column, type));
+  }
+
+  /**
+   * Applies any schema change, such as one that swaps two names. It rewrites no data. A drop, a
+   * renaming or a widening returns once every bucket has logged it.
+   */
+  @CanIgnoreReturnValue
+  public TableInfo alterColumns(String table, SchemaChange change) {
+    return context.awaitMutation(() -> alterColumnsAsync(table, change));
+  }
+
+  public CompletableFuture<TableInfo> alterColumnsAsync(String table, SchemaChange change) {
     return context.failOnClose(
         changeTable(
-                AdminRpcs.ADD_COLUMN,
+                AdminRpcs.ALTER_COLUMNS,
                 table,
-                (id, uuid, version) -> new AdminRpcs.AddColumn(id, table, uuid, column))
-            .thenApplyAsync(context::updateTableInfo, context.getLoop()),
+                (id, uuid, version) -> new AdminRpcs.AlterColumns(id, table, uuid, version, change))
+            .thenApplyAsync(context::updateTableInfo, context.getLoop())
+            .thenCompose(
+                altered ->
+                    change instanceof SchemaChange.AddColumn
+                        ? CompletableFuture.completedFuture(altered)
+                        : SchemaBarrier.awaitLogged(
+                            tableOpener.apply(table), altered, context.getLoop())),
         ClientContext::newClosedDuringMutationException);
   }
 

@@ -37,7 +37,7 @@ public final class Lodestar implements AutoCloseable {
     this.context = context;
     this.ownedEnvironment = ownedEnvironment;
     dispatcher = new Dispatcher(context);
-    admin = new Admin(context);
+    admin = new Admin(context, this::openTableAsync);
   }
 
   /** Creates a client for {@code HOST:PORT[,HOST:PORT...]}. Connections open on demand. */

@@ -13,9 +13,12 @@ import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +43,23 @@ public final class RequestBuffer {
   /** The length of the valid operations in {@link #batch}. */
   private int batchLength;
 
+  private @Nullable Consumer<WriteRequest> encoderSetter;
+
   RequestBuffer(TableContext table, Dispatcher dispatcher, long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
     this.table = table;
     this.dispatcher = dispatcher;
+  }
+
+  /**
+   * Lets the client encode the next write again after a schema change, as it does a {@link Write}.
+   * Any other write stays with the columns that its names meant in the schema that encoded it.
+   *
+   * @param schema the one with which that write is encoded
+   * @param encoder runs on the event loop, and may throw {@link IllegalArgumentException}
+   */
+  public void setNextEncoder(Schema schema, Function<Schema, byte[]> encoder) {
+    encoderSetter = write -> write.setEncoder(schema, encoder);
   }
 
   public void addUpsert(
@@ -149,6 +165,10 @@ public final class RequestBuffer {
   }
 
   private void add(Request request) {
+    if (encoderSetter != null && request instanceof WriteRequest write) {
+      encoderSetter.accept(write);
+      encoderSetter = null;
+    }
     requests.add(request);
     byteCount += request.getCost();
     if (byteCount >= AUTO_SUBMIT_BYTES) {

@@ -21,7 +21,15 @@ public final class Row {
   private final String[] names;
   private final @Nullable Object[] values;
 
+  /** The schema with which a stored row was decoded, else null. */
+  private final @Nullable Schema schema;
+
   private Row(String[] names, @Nullable Object[] values) {
+    this(names, values, null);
+  }
+
+  private Row(String[] names, @Nullable Object[] values, @Nullable Schema schema) {
+    this.schema = schema;
     this.names = names;
     this.values = values;
   }
@@ -40,14 +48,12 @@ public final class Row {
 
   /** Decodes every column of a flyweight. */
   public static Row copyOf(RowReader reader) {
-    int[] columns = new int[reader.getSchema().getColumnCount()];
-    Arrays.setAll(columns, column -> column);
-    return copyOf(reader, columns);
+    return copyOf(reader, reader.getSchema().getColumnIndexes());
   }
 
   /** Decodes the given columns of a flyweight. */
   public static Row copyOf(RowReader reader, int[] columns) {
-    var row = new Row(new String[columns.length], new Object[columns.length]);
+    var row = new Row(new String[columns.length], new Object[columns.length], reader.getSchema());
     for (int i = 0; i < columns.length; i++) {
       row.names[i] = reader.getSchema().getColumn(columns[i]).name();
       row.values[i] = reader.getObject(columns[i]);
@@ -101,6 +107,29 @@ public final class Row {
     return value == null
         ? null
         : field.getValueClass().cast(Values.convert(field.getColumn(), value));
+  }
+
+  /**
+   * Returns a value of a row that was read, by the name and with the type that its column had in
+   * {@code earlier}, a version of the table's schema.
+   *
+   * @throws IllegalArgumentException if the column was dropped, or the value does not fit that type
+   */
+  public @Nullable Object getValue(Schema earlier, String column) {
+    if (schema == null || !schema.isAlteredAfter(earlier.getVersion())) {
+      return getValue(column);
+    }
+    int index = earlier.getColumnIndex(column);
+    checkArgument(!schema.isDropped(index), "column '%s' was dropped", column);
+    Object value = getValue(schema.getColumn(index).name());
+    Object converted = value == null ? null : Values.convert(earlier.getColumn(index), value);
+    checkArgument(
+        !(value instanceof Double exact && converted instanceof Float rounded)
+            || Double.compare(exact, rounded) == 0,
+        "column '%s' has type FLOAT and cannot hold %s",
+        column,
+        value);
+    return converted;
   }
 
   public List<String> getColumnNames() {

@@ -17,9 +17,11 @@ import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.KeyIdentity;
+import io.lodestar.core.protocol.RepetitionProbes;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaMismatchException;
 import io.lodestar.core.schema.UnknownColumnException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,13 +85,14 @@ public final class Table {
   }
 
   /**
-   * Applies {@code function} to the schema. If it meets an unknown column, it is applied once more
-   * to a freshly fetched schema, unless this is an event loop.
+   * Applies {@code function} to the schema. If it meets an unknown column or a value that its
+   * column cannot hold, it is applied once more to a freshly fetched schema, unless this is an
+   * event loop.
    */
   public <T> T applyWithSchema(Function<Schema, T> function) {
     try {
       return function.apply(getSchema());
-    } catch (UnknownColumnException e) {
+    } catch (SchemaMismatchException e) {
       if (!context.getClient().getEnvironment().isBlockingAllowed()) {
         context.getClient().getLoop().execute(context::requestSchemaRefresh);
         throw e;
@@ -172,11 +175,13 @@ public final class Table {
     try {
       for (Row key : keys) {
         var callback = new FutureCallbacks.ForLookup(new CompletableFuture<>());
-        buffer.addLookup(bindKey(getSchema(), key), callback);
+        buffer.addLookup(applyWithSchema(schema -> bindKey(schema, key)), callback);
         futures.add(callback.future());
       }
     } catch (IllegalArgumentException e) {
       return CompletableFuture.failedFuture(newRejection(e));
+    } catch (LodestarException e) {
+      return CompletableFuture.failedFuture(e);
     }
     buffer.submit();
     return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
@@ -255,12 +260,10 @@ public final class Table {
   }
 
   public CompletableFuture<ChangeStream> openStreamAsync(StreamOptions options) {
-    List<String> columns = options.columns();
-    // Old changes do not reveal an added column, so a stream of all columns needs the current
-    // schema.
+    // Old changes do not reveal a schema change, so the stream starts with the current schema.
     return SessionStream.guardOpening(
         context.getClient(),
-        columns != null && columns.stream().allMatch(getSchema()::hasColumn)
+        options.fixedSchema() != null
             ? SessionStream.open(context, options)
             : context.refreshInfo().thenCompose(unused -> SessionStream.open(context, options)));
   }
@@ -275,14 +278,60 @@ public final class Table {
 
   private CompletableFuture<WriteResult> submitWrite(Write write, @Nullable String idempotencyKey) {
     var future = new CompletableFuture<WriteResult>();
-    return submit(
-        future,
+    var callback = new FutureCallbacks.ForWrite(future);
+    if (idempotencyKey == null) {
+      return submit(
+          future,
+          schema ->
+              new WriteRequest(context, write.encode(schema), null, callback)
+                  .setEncoder(schema, write::encode));
+    }
+    Function<Schema, Request> encoder =
         schema ->
             new WriteRequest(
-                context,
-                write.encode(schema),
-                idempotencyKey == null ? null : KeyIdentity.ofOwnKey(idempotencyKey),
-                new FutureCallbacks.ForWrite(future)));
+                    context, write.encode(schema), KeyIdentity.ofOwnKey(idempotencyKey), callback)
+                .setEncoder(schema, write::encode);
+    try {
+      dispatcher.submit(List.of(encoder.apply(getSchema())), timeoutNanos);
+    } catch (SchemaMismatchException e) {
+      // It has no order among other writes, so it can wait for the schema without blocking.
+      context
+          .joinNextRefresh()
+          .thenAccept(
+              info -> submitOrProbe(info.schema(), encoder, write, idempotencyKey, callback))
+          .exceptionally(
+              failure -> {
+                Throwable cause = FutureFailures.unwrapFailure(failure);
+                future.completeExceptionally(
+                    cause instanceof IllegalArgumentException invalid
+                        ? newRejection(invalid)
+                        : cause);
+                return null;
+              });
+    } catch (IllegalArgumentException e) {
+      future.completeExceptionally(newRejection(e));
+    } catch (LodestarException e) {
+      future.completeExceptionally(e);
+    }
+    return future;
+  }
+
+  private void submitOrProbe(
+      Schema refreshed,
+      Function<Schema, Request> encoder,
+      Write write,
+      String idempotencyKey,
+      WriteCallback callback) {
+    Request request;
+    try {
+      request = applyToRefreshedSchema(refreshed, encoder);
+    } catch (SchemaMismatchException e) {
+      byte[] probe =
+          RepetitionProbes.encodeProbes(refreshed, schema -> List.of(write.encode(schema)), e)
+              .get(0);
+      request = new WriteRequest(context, probe, KeyIdentity.ofOwnKey(idempotencyKey), callback);
+    }
+    dispatcher.submit(List.of(request), timeoutNanos);
   }
 
   private <T> CompletableFuture<T> submit(
@@ -290,7 +339,7 @@ public final class Table {
     try {
       dispatcher.submit(List.of(applyWithSchema(encoder)), timeoutNanos);
     } catch (IllegalArgumentException e) {
-      if (e instanceof UnknownColumnException
+      if (e instanceof SchemaMismatchException
           && !context.getClient().getEnvironment().isBlockingAllowed()) {
         context
             .joinNextRefresh()
@@ -315,7 +364,7 @@ public final class Table {
       var unused = applyToRefreshedSchema(refreshed, encoder);
       return new LodestarException(
           ErrorCode.UNAVAILABLE,
-          "the request names a new column, and an event loop cannot wait for the schema; submit it again");
+          "the request needs a later schema, and an event loop cannot wait for the schema; submit it again");
     } catch (IllegalArgumentException e) {
       return newRejection(e);
     } catch (RuntimeException e) {

@@ -109,7 +109,7 @@ class CloseTest {
     cluster.rpc.registerImmediate(
         AdminRpcs.CREATE_TABLE, (request, context) -> recordMutation(cluster.table));
     cluster.rpc.registerImmediate(
-        AdminRpcs.ADD_COLUMN, (request, context) -> recordMutation(cluster.table));
+        AdminRpcs.ALTER_COLUMNS, (request, context) -> recordMutation(cluster.table));
     // The restore never finishes.
     cluster.rpc.registerImmediate(
         HistoryRpcs.RESTORE_TABLE,

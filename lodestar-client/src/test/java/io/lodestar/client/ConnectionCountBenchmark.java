@@ -179,7 +179,7 @@ class ConnectionCountBenchmark {
       assertThat(input.readByte()).isEqualTo(LookupRequests.KEY);
       Responses.writeNoRow(response, input.readVarLong());
       assertThat(GroupIds.getTableId(input.readVarLong())).isEqualTo(1);
-      assertThat(Schema.extractColumnCount(input.readVarInt())).isEqualTo(1);
+      assertThat(Schema.extractVersion(input.readVarInt())).isEqualTo(1);
       assertThat(input.readSizedBytes()).hasSize(Long.BYTES);
     }
     return response;

@@ -252,7 +252,7 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
     assertThat(input.readByte()).isEqualTo(LookupRequests.KEY);
     long tag = input.readVarLong();
     assertThat(input.readVarLong()).isEqualTo(table.getGroupId(0));
-    int columnCount = Schema.extractColumnCount(input.readVarInt());
+    int columnCount = Schema.extractVersion(input.readVarInt());
     assertThat(input.readVarInt()).as("timeoutMillis").isNotNegative();
     long id = Bytes.getLong(input.readSizedBytes(), 0);
     Refusal refusal = checkLeadership(nodeId);

@@ -16,7 +16,8 @@ public record PlannedTable(
     UUID uuid,
     List<String> columnDefinitions,
     List<String> primaryKey,
-    List<String> bucketKey)
+    List<String> bucketKey,
+    int schemaVersion)
     implements Serializable {
 
   public static PlannedTable of(TableInfo info) {
@@ -26,9 +27,11 @@ public record PlannedTable(
         info.uuid(),
         schema.getColumns().stream().map(Column::toString).toList(),
         List.copyOf(schema.getPrimaryKey()),
-        List.copyOf(schema.getBucketKey()));
+        List.copyOf(schema.getBucketKey()),
+        schema.getVersion());
   }
 
+  /** Returns the planned columns. Their indexes need not be the table's. */
   public Schema toSchema() {
     return new Schema(
         columnDefinitions.stream().map(Column::parse).toList(), primaryKey, bucketKey);

@@ -53,6 +53,11 @@ public final class RowDataCodec {
     }
   }
 
+  /** Returns the version of the table's schema whose names and types the fields have. */
+  public Schema getSchema() {
+    return schema;
+  }
+
   public List<String> getFieldNames() {
     return fieldNames;
   }
@@ -118,7 +123,7 @@ public final class RowDataCodec {
   public GenericRowData convertRow(Row values) {
     GenericRowData row = new GenericRowData(columns.length);
     for (int field = 0; field < columns.length; field++) {
-      Object value = values.getValue(fieldNames.get(field));
+      Object value = values.getValue(schema, fieldNames.get(field));
       row.setField(field, value == null ? null : toFlinkValue(field, value));
     }
     return row;

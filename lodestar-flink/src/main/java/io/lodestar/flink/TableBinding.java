@@ -2,6 +2,7 @@ package io.lodestar.flink;
 
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
+import io.lodestar.core.schema.Schema;
 import java.io.Serializable;
 import org.apache.flink.table.types.logical.RowType;
 
@@ -22,11 +23,30 @@ public record TableBinding(ClusterAddress cluster, PlannedTable table, RowType r
     try {
       Table opened = client.openTable(table.name());
       PlannedTable.checkSameTable(table.name(), table.uuid(), opened.getInfo().uuid());
-      return new TableConnection(
-          client, opened, opened.applyWithSchema(schema -> new RowDataCodec(schema, rowType)));
+      return new TableConnection(client, opened, createCodec(opened));
     } catch (RuntimeException e) {
       client.close();
       throw e;
     }
+  }
+
+  /** Binds the fields to the columns that had their names when the job was planned. */
+  private RowDataCodec createCodec(Table opened) {
+    Schema current =
+        opened.getSchema().getVersion() < table.schemaVersion()
+            ? opened.refreshInfo().schema()
+            : opened.getSchema();
+    var codec =
+        new RowDataCodec(
+            current.getPrefix(Math.min(table.schemaVersion(), current.getVersion())), rowType);
+    for (int field = 0; field < rowType.getFieldCount(); field++) {
+      if (current.isDropped(codec.getColumn(field))) {
+        throw new InvalidJobStateException(
+            "column '%s' of table '%s', which the job uses, was dropped"
+                .formatted(rowType.getFieldNames().get(field), table.name()),
+            null);
+      }
+    }
+    return codec;
   }
 }

@@ -155,8 +155,8 @@ final class ModelRun {
               RandomTable table = phase.prepareTable(tables.get(seed), random);
               tables.put(seed, table);
               if (drawChance(random, 0.3)) {
-                // No change has this column, and no reader has seen it.
-                table.addRandomColumn(random);
+                // No change has this schema, and no reader has seen it.
+                table.changeSchema(random);
               }
             });
     if (!succeeded) {

@@ -2,6 +2,7 @@ package io.lodestar.parquet;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeConverter;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ChunkInfo;
@@ -35,6 +36,7 @@ public final class ChangeEncoder {
   private final FileLayout layout;
   private final RowGroupBuilder builder;
   private final ChangeSplitter splitter;
+  private final ChangeConverter converter;
   private final ChangeReader change = new ChangeReader();
   private final ByteWriter output = new ByteWriter();
 
@@ -47,6 +49,7 @@ public final class ChangeEncoder {
     layout = new FileLayout(schema, /* isBase= */ false);
     builder = new RowGroupBuilder(layout, 2 * MAX_PAGE_BYTES);
     splitter = new ChangeSplitter(layout, builder);
+    converter = new ChangeConverter(schema);
     CLEANER.register(this, builder::close);
   }
 
@@ -62,7 +65,7 @@ public final class ChangeEncoder {
           prefetchBatches(batches.subList(index, Math.min(index + PREFETCH_COUNT, batches.size())));
         }
         ChangeBatch batch = batches.get(index);
-        for (change.wrap(batch); change.next(); ) {
+        for (change.wrap(converter.convertBatch(batch)); change.next(); ) {
           splitter.addChange(batch, change);
         }
       }

@@ -3,9 +3,11 @@ package io.lodestar.parquet;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeConverter;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.change.ChangeWriter;
@@ -39,6 +41,10 @@ public final class ChangelogReader implements ChangeSource {
   private final ArrayDeque<ChangeBatch> batches = new ArrayDeque<>();
   private @Nullable RowAssembler assembler;
   private int nextRow;
+  private int maxSchemaVersion = Integer.MAX_VALUE;
+
+  /** Null unless the current file has a widening after {@link #maxSchemaVersion}. */
+  private @Nullable ChangeConverter converter;
 
   /**
    * Creates a reader. The slices of each bucket must be contiguous.
@@ -56,6 +62,16 @@ public final class ChangelogReader implements ChangeSource {
     scanner = new PageScanner(footers, slices, this::selectFields);
   }
 
+  /**
+   * Makes the changes that were written up to {@code version} decodable with that version, although
+   * their file may have been written after a widening. Call it before the first read.
+   */
+  @CanIgnoreReturnValue
+  public ChangelogReader limitSchemaVersion(int version) {
+    maxSchemaVersion = version;
+    return this;
+  }
+
   @Override
   public @Nullable ChangeBatch readBatch() throws IOException {
     if (batches.isEmpty()) {
@@ -69,7 +85,7 @@ public final class ChangelogReader implements ChangeSource {
       encodeChanges();
       addBatches(startRow);
     }
-    return batches.poll();
+    return converter == null ? batches.remove() : converter.convertBatch(batches.remove());
   }
 
   @Override
@@ -88,6 +104,10 @@ public final class ChangelogReader implements ChangeSource {
   private BitSet selectFields(FileLayout layout) {
     checkArgument(!layout.isBase(), "expected a changelog file, found a base");
     assembler = new RowAssembler(layout, projection);
+    converter =
+        layout.getSchema().isWidenedAfter(maxSchemaVersion)
+            ? new ChangeConverter(layout.getSchema(), maxSchemaVersion)
+            : null;
     BitSet fields = new BitSet();
     fields.set(FileLayout.TIMESTAMP_INDEX, FileLayout.PREVIOUS_OFFSET_INDEX + 1);
     fields.set(FileLayout.CHANGED_INDEX, assembler.hasValueColumns());

@@ -3,6 +3,7 @@ package io.lodestar.parquet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeConverter;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
@@ -17,11 +18,13 @@ public final class ChangelogWriter implements ChangeSink, AutoCloseable {
   private final RowGroupWriter file;
   private final ChangeSplitter splitter;
   private final ChangeReader change = new ChangeReader();
+  private final ChangeConverter converter;
   private long nextOffset;
 
   /** {@code schema} must be at least as new as every change. */
   public ChangelogWriter(Schema schema, OutputStream output) {
     this.schema = schema;
+    converter = new ChangeConverter(schema);
     FileLayout layout = new FileLayout(schema, /* isBase= */ false);
     file = new RowGroupWriter(layout, output);
     splitter = new ChangeSplitter(layout, file.getBuilder());
@@ -40,7 +43,7 @@ public final class ChangelogWriter implements ChangeSink, AutoCloseable {
     }
     extendRange(batch.bucket(), batch.baseOffset(), batch.getEndOffset());
     file.addTimestamp(batch.timestampMicros());
-    for (change.wrap(batch); change.next(); ) {
+    for (change.wrap(converter.convertBatch(batch)); change.next(); ) {
       splitter.addChange(batch, change);
       file.writeGroupIfFull();
     }

@@ -2,8 +2,10 @@ package io.lodestar.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.row.Projection;
+import io.lodestar.core.row.RowConverter;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.ColumnVector;
 import java.io.IOException;
@@ -28,6 +30,11 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private List<ColumnFilter> filters = List.of();
   private boolean isBase;
   private @Nullable RowAssembler assembler;
+
+  /** Null unless the current file has a widening that the selection's schema lacks. */
+  private @Nullable RowConverter converter;
+
+  private final ByteWriter convertedValue = new ByteWriter();
   private @Nullable ColumnVector versions;
   private @Nullable ColumnVector timestamps;
   private int selectedCount;
@@ -60,6 +67,10 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   public BitSet selectFields(FileLayout layout) {
     isBase = layout.isBase();
     assembler = new RowAssembler(layout, projection);
+    converter =
+        layout.getSchema().isWidenedAfter(selection.schema().getVersion())
+            ? new RowConverter(layout.getSchema())
+            : null;
     filters = selection.createFilters(layout, column -> true);
     BitSet fields = new BitSet();
     fields.set(FileLayout.TIMESTAMP_INDEX);
@@ -97,6 +108,9 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
     }
     keyLength = rows.writeKey(row, encodedRow, 0);
     valueLength = rows.writeValue(row, encodedRow, keyLength) - keyLength;
+    if (converter != null) {
+      narrowValue(converter);
+    }
     return true;
   }
 
@@ -148,6 +162,22 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   @Override
   public void close() throws IOException {
     scanner.close();
+  }
+
+  /**
+   * A row that is newer than the selection's schema stays as it is, unless columns are selected.
+   */
+  private void narrowValue(RowConverter fileConverter) {
+    convertedValue.clear();
+    if (fileConverter.convertValue(
+        encodedRow, keyLength, selection.schema().getValueColumnCount(), convertedValue)) {
+      valueLength = convertedValue.getLength();
+      System.arraycopy(convertedValue.getArray(), 0, encodedRow, keyLength, valueLength);
+    } else if (selection.columns() != null) {
+      throw new ArithmeticException(
+          "version %d of bucket %d was written after a widening, and does not fit the scan's columns %s"
+              .formatted(getVersion(), bucket, selection.schema().getColumns()));
+    }
   }
 
   /** Selects the rows of the current run. A column is not decoded once no row remains. */

@@ -1,5 +1,6 @@
 package io.lodestar.parquet;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.Comparison;
@@ -22,6 +23,9 @@ final class ColumnFilter {
   private final Comparison.Operator operator;
 
   private final List<byte[]> operands;
+  private final DataType fileType;
+
+  /** The wider one of the predicate's type and the file's. */
   private final DataType type;
 
   /** The ascending operands if they are integers, else null. */
@@ -32,25 +36,29 @@ final class ColumnFilter {
 
   private byte[] cell = new byte[0];
 
-  ColumnFilter(ColumnPredicate predicate, DataType type, FileLayout layout) {
-    this.type = type;
+  ColumnFilter(ColumnPredicate predicate, DataType predicateType, FileLayout layout) {
+    field =
+        predicate.column() < layout.getSchema().getColumnCount()
+            ? layout.getColumnField(predicate.column())
+            : -1;
+    fileType = field < 0 ? predicateType : layout.getSchema().getType(predicate.column());
+    type = predicateType.widensTo(fileType) ? fileType : predicateType;
     if (predicate instanceof Comparison comparison) {
       list = null;
       operator = comparison.operator();
-      operands = List.of(comparison.cell());
+      operands =
+          operator.hasOperand() ? List.of(widenCell(predicateType, comparison.cell())) : List.of();
     } else {
-      list = (InList) predicate;
       operator = Comparison.Operator.EQUAL;
-      operands = list.cells();
+      operands =
+          ((InList) predicate)
+              .cells().stream().map(operand -> widenCell(predicateType, operand)).toList();
+      list = new InList(predicate.column(), operands);
     }
     constants =
         operator.hasOperand() && PhysicalTypes.isInteger(type)
             ? operands.stream().mapToLong(ChunkInfo::decodeBound).toArray()
             : null;
-    field =
-        predicate.column() < layout.getSchema().getColumnCount()
-            ? layout.getColumnField(predicate.column())
-            : -1;
   }
 
   void addField(BitSet fields) {
@@ -121,8 +129,18 @@ final class ColumnFilter {
       return operator == Comparison.Operator.IS_NOT_NULL;
     }
     column.copyCell(row, cell, 0);
+    byte[] value = widenCell(fileType, cell);
     return list != null
-        ? list.containsCell(type, cell, 0)
-        : operator.accepts(Cells.compare(type, cell, 0, operands.get(0), 0));
+        ? list.containsCell(type, value, 0)
+        : operator.accepts(Cells.compare(type, value, 0, operands.get(0), 0));
+  }
+
+  private byte[] widenCell(DataType cellType, byte[] source) {
+    if (!cellType.widensTo(type)) {
+      return source;
+    }
+    var output = new ByteWriter(type.getWidth());
+    Cells.convert(cellType, source, 0, type, output);
+    return output.toByteArray();
   }
 }

@@ -5,7 +5,10 @@ import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The columns of changelog and base files. Field ids never change when a table gains a column. */
+/**
+ * The columns of changelog and base files. Field ids follow from column indexes, so no schema
+ * change alters them. A file also has the fields of unused indexes, which no reader presents.
+ */
 public final class FileLayout {
   public static final FileField BUCKET = new FileField(1, "_bucket", DataType.INT, true);
 
@@ -61,7 +64,7 @@ public final class FileLayout {
       allFields.add(
           new FileField(
               FIRST_COLUMN_ID + 2 * column,
-              schema.getColumn(column).name(),
+              getFieldName(column),
               schema.getType(column),
               schema.isKeyColumn(column)));
     }
@@ -70,7 +73,7 @@ public final class FileLayout {
       allFields.add(
           new FileField(
               FIRST_COLUMN_ID + 2 * column + 1,
-              OLD_VALUE_PREFIX + schema.getColumn(column).name(),
+              OLD_VALUE_PREFIX + getFieldName(column),
               schema.getType(column),
               false));
     }
@@ -81,12 +84,17 @@ public final class FileLayout {
    * Returns the six change fields, the table's columns, and the old values of its non-key columns.
    */
   public static List<FileField> getChangelogFields(Schema schema) {
-    return new FileLayout(schema, /* isBase= */ false).fields;
+    return new FileLayout(schema, /* isBase= */ false).listUsedFields();
   }
 
   /** Returns {@link #BUCKET}, {@link #OFFSET}, {@link #TIMESTAMP} and the table's columns. */
   public static List<FileField> getBaseFields(Schema schema) {
-    return new FileLayout(schema, /* isBase= */ true).fields;
+    return new FileLayout(schema, /* isBase= */ true).listUsedFields();
+  }
+
+  /** Returns an id that no field of {@code schema} or of an earlier version exceeds. */
+  public static int getMaxFieldId(Schema schema) {
+    return FIRST_COLUMN_ID + 2 * schema.getVersion() - 1;
   }
 
   static int countChangelogFields(Schema schema) {
@@ -116,5 +124,18 @@ public final class FileLayout {
 
   boolean hasSameFields(FileLayout other) {
     return isBase == other.isBase && schema.equals(other.schema);
+  }
+
+  private String getFieldName(int column) {
+    return schema.hasColumn(column) ? schema.getColumn(column).name() : "_unused_" + column;
+  }
+
+  private List<FileField> listUsedFields() {
+    return fields.stream()
+        .filter(
+            field ->
+                field.id() < FIRST_COLUMN_ID
+                    || schema.hasColumn((field.id() - FIRST_COLUMN_ID) / 2))
+        .toList();
   }
 }

@@ -2,6 +2,7 @@ package io.lodestar.parquet;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.row.RowConverter;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.ColumnVector;
@@ -24,6 +25,8 @@ sealed class RowSplitter permits ChangeSplitter {
   private final ColumnBuffer[] keyColumns;
   private final ColumnBuffer[] valueColumns;
   private final ByteWriter staged = new ByteWriter();
+  private final RowConverter converter;
+  private final int minCurrentSlotCount;
   private int stagedCount;
 
   // By staged row.
@@ -39,6 +42,8 @@ sealed class RowSplitter permits ChangeSplitter {
   RowSplitter(FileLayout layout, RowGroupBuilder builder) {
     this.builder = builder;
     Schema schema = layout.getSchema();
+    converter = new RowConverter(schema);
+    minCurrentSlotCount = schema.getMinCurrentSlotCount();
     keyColumns = new ColumnBuffer[schema.getKeyColumnCount()];
     Arrays.setAll(
         keyColumns, slot -> builder.getBuffer(layout.getColumnField(schema.getKeyColumn(slot))));
@@ -52,7 +57,13 @@ sealed class RowSplitter permits ChangeSplitter {
   /** Adds the cursor's current row. */
   final void addRow(RowCursor row) throws IOException {
     int keyOffset = stageBytes(row.getArray(), row.getKeyOffset(), row.getKeyLength());
-    int valueOffset = stageBytes(row.getArray(), row.getValueOffset(), row.getValueLength());
+    int valueOffset = staged.getLength();
+    if (minCurrentSlotCount > 0
+        && Bytes.getVarInt(row.getArray(), row.getValueOffset()) < minCurrentSlotCount) {
+      converter.convertValue(row.getArray(), row.getValueOffset(), valueColumns.length, staged);
+    } else {
+      staged.writeBytes(row.getArray(), row.getValueOffset(), row.getValueLength());
+    }
     stageRow(row.getBucket(), row.getVersion(), row.getTimestampMicros(), keyOffset, valueOffset);
     endRow();
   }

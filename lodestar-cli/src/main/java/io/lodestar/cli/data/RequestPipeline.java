@@ -9,9 +9,12 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Table;
 import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaMismatchException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,16 @@ final class RequestPipeline {
         int length,
         RequestBuffer buffer,
         CompletableFuture<@Nullable Object[]> result);
+
+    /** Follows {@code failure} of {@link #addRequest} with the current schema, and may throw it. */
+    default void addMismatchedRequest(
+        Schema schema,
+        byte[] json,
+        SchemaMismatchException failure,
+        RequestBuffer buffer,
+        CompletableFuture<@Nullable Object[]> result) {
+      throw failure;
+    }
 
     @Nullable Object[] formatFailure(RuntimeException failure);
 
@@ -149,24 +162,30 @@ final class RequestPipeline {
           !line.isTooLong(),
           "the line is too large: the limit is %s bytes",
           JsonRequestParser.MAX_JSON_BYTES);
-      table.applyWithSchema(
-          schema -> {
-            if (schema.getColumnCount() != parser.getSchema().getColumnCount()) {
-              parser = new JsonRequestParser(schema);
-            }
-            handler.addRequest(
-                parser,
-                line.getArray(),
-                line.getOffset(),
-                line.getLength(),
-                buffer,
-                pending.result());
-            return schema;
-          });
+      addRequest(line, pending.result());
     } catch (IllegalArgumentException | LodestarException e) {
       pending.result().completeExceptionally(e);
     }
     unsubmitted.add(pending);
+  }
+
+  private void addRequest(LineReader line, CompletableFuture<@Nullable Object[]> result) {
+    try {
+      table.applyWithSchema(
+          schema -> {
+            if (schema.getVersion() != parser.getSchema().getVersion()) {
+              parser = new JsonRequestParser(schema);
+            }
+            handler.addRequest(
+                parser, line.getArray(), line.getOffset(), line.getLength(), buffer, result);
+            return schema;
+          });
+    } catch (SchemaMismatchException e) {
+      byte[] json =
+          Arrays.copyOfRange(
+              line.getArray(), line.getOffset(), line.getOffset() + line.getLength());
+      handler.addMismatchedRequest(table.getSchema(), json, e, buffer, result);
+    }
   }
 
   private void submit() {

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       BucketsCommand.class,
       KeyHorizonCommand.class,
       AddColumnCommand.class,
+      AlterTableCommand.class,
       SetOptionsCommand.class,
       RestoreTableCommand.class,
       RestoreListCommands.ListRestorable.class,

@@ -1,6 +1,7 @@
 package io.lodestar.cli.data;
 
 import static io.lodestar.cli.output.ResultPrinter.ABSENT;
+import static java.util.Objects.requireNonNull;
 
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.CommandException;
@@ -15,9 +16,16 @@ import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.WriteCallback;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.protocol.RepetitionProbes;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaMismatchException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -93,11 +101,24 @@ public final class WriteCommand implements Callable<Integer> {
         int length,
         RequestBuffer buffer,
         CompletableFuture<@Nullable Object[]> result) {
-      JsonRequestParser.KeyedOperation parsed = parseLine(parser, json, offset, length);
+      JsonRequestParser.KeyedOperation parsed = parseLine(parser, events, json, offset, length);
       if (parsed == null) {
         result.complete(RequestPipeline.NO_RESULT);
         return;
       }
+      byte[] line = Arrays.copyOfRange(json, offset, offset + length);
+      buffer.setNextEncoder(
+          parser.getSchema(),
+          schema ->
+              requireNonNull(
+                      parseLine(
+                          new JsonRequestParser(schema),
+                          new DebeziumEvents(),
+                          line,
+                          0,
+                          line.length))
+                  .operation()
+                  .toByteArray());
       if (parsed.idempotencyKey() == null) {
         sequencer.awaitUnkeyedTurn(buffer);
         buffer.addWrite(parsed.operation(), new ResultCallback(result));
@@ -109,9 +130,36 @@ public final class WriteCommand implements Callable<Integer> {
       sequencer.recordWrite(result);
     }
 
+    /** The line may repeat a write with an idempotency key from before a schema change. */
+    @Override
+    public void addMismatchedRequest(
+        Schema schema,
+        byte[] json,
+        SchemaMismatchException failure,
+        RequestBuffer buffer,
+        CompletableFuture<@Nullable Object[]> result) {
+      List<String> keys = new ArrayList<>();
+      Function<Schema, List<byte[]>> encoder =
+          earlier -> {
+            var parsed =
+                parseLine(
+                    new JsonRequestParser(earlier), new DebeziumEvents(), json, 0, json.length);
+            if (parsed == null || parsed.idempotencyKey() == null) {
+              return List.of();
+            }
+            keys.add(parsed.idempotencyKey());
+            return List.of(parsed.operation().toByteArray());
+          };
+      List<byte[]> probes = RepetitionProbes.encodeProbes(schema, encoder, failure);
+      if (probes.isEmpty()) {
+        throw failure;
+      }
+      buffer.addIdempotentWrite(probes.getFirst(), keys.getLast(), new ResultCallback(result));
+    }
+
     /** Returns null for a line that asks for no write. */
     private JsonRequestParser.@Nullable KeyedOperation parseLine(
-        JsonRequestParser parser, byte[] json, int offset, int length) {
+        JsonRequestParser parser, DebeziumEvents converter, byte[] json, int offset, int length) {
       return switch (format) {
         case OPERATIONS -> parser.parseKeyedOperation(json, offset, length);
         case CHANGES -> {
@@ -119,7 +167,7 @@ public final class WriteCommand implements Callable<Integer> {
           yield write == null ? null : new JsonRequestParser.KeyedOperation(write, null);
         }
         case DEBEZIUM -> {
-          byte[] operation = events.convertEvent(parser.getSchema(), json, offset, length);
+          byte[] operation = converter.convertEvent(parser.getSchema(), json, offset, length);
           yield operation == null
               ? null
               : parser.parseKeyedOperation(operation, 0, operation.length);

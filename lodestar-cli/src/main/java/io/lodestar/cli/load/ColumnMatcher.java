@@ -35,7 +35,7 @@ final class ColumnMatcher {
     this.schema = schema;
     ignoresUnknownColumns = options.ignoresUnknownColumns;
     missingColumns = options.missingColumns;
-    for (int column = 0; column < schema.getColumnCount(); column++) {
+    for (int column : schema.getColumnIndexes()) {
       columns.put(schema.getColumn(column).name(), column);
       columns.put(normalizeName(schema.getColumn(column).name()), column);
     }
@@ -80,13 +80,16 @@ final class ColumnMatcher {
    * Refuses a {@code subject}, the file or a row, whose missing columns are required or ambiguous.
    */
   void checkMissingColumns(BitSet presentColumns, String subject) {
-    if (presentColumns.cardinality() == schema.getColumnCount()) {
+    if (presentColumns.cardinality() == schema.getColumns().size()) {
       return;
     }
     List<String> missingNames = new ArrayList<>();
     for (int index = presentColumns.nextClearBit(0);
         index < schema.getColumnCount();
         index = presentColumns.nextClearBit(index + 1)) {
+      if (!schema.hasColumn(index)) {
+        continue;
+      }
       Column column = schema.getColumn(index);
       checkArgument(
           !schema.isKeyColumn(index)

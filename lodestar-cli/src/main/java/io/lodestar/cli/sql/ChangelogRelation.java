@@ -18,6 +18,7 @@ import io.lodestar.core.row.BucketPruner;
 import io.lodestar.core.row.InList;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.parquet.FileField;
@@ -33,7 +34,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +73,10 @@ record ChangelogRelation(
     List<Integer> selectedBuckets =
         BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), keyFilter);
     StreamOptions options =
-        StreamOptions.DEFAULT.withColumns(List.copyOf(columns)).withPreferHistory(true);
+        StreamOptions.DEFAULT
+            .withColumns(List.copyOf(columns))
+            .withFixedSchema(schema)
+            .withPreferHistory(true);
     boolean probesKeys =
         BucketPruner.selectsKeys(schema, keyFilter)
             && selectedBuckets.size() <= MAX_STREAM_COUNT
@@ -147,8 +150,10 @@ record ChangelogRelation(
     } else if (field.equals(FileLayout.PREVIOUS_OFFSET)) {
       return change -> change.getType() == ChangeType.INSERT ? null : change.getPreviousOffset();
     } else if (field.equals(FileLayout.CHANGED)) {
-      IntStream.range(0, schema.getValueColumnCount())
-          .forEach(slot -> columns.add(schema.getColumn(schema.getValueColumn(slot)).name()));
+      schema.getColumns().stream()
+          .map(Column::name)
+          .filter(name -> !schema.getPrimaryKey().contains(name))
+          .forEach(columns::add);
       return change ->
           change.getType() == ChangeType.UPDATE
               ? computeMask(change.getBefore(), change.getAfter())

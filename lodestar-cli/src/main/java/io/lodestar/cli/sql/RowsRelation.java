@@ -21,25 +21,35 @@ record RowsRelation(Table table, Schema schema, Supplier<TableScan> scan) implem
   @Override
   public List<FileField> getFields() {
     List<FileField> fields = FileLayout.getBaseFields(schema);
-    return fields.subList(fields.size() - schema.getColumnCount(), fields.size());
+    return fields.subList(fields.size() - schema.getColumns().size(), fields.size());
   }
 
   @Override
   public List<Supplier<Cursor>> planPartitions(int[] fields, int count) {
     List<String> names =
-        Arrays.stream(fields).distinct().mapToObj(field -> schema.getColumn(field).name()).toList();
-    List<ScanSplit> splits = scan.get().selectColumns(names).plan().getSplits(count);
+        Arrays.stream(fields)
+            .distinct()
+            .mapToObj(field -> schema.getColumns().get(field).name())
+            .toList();
+    List<ScanSplit> splits =
+        scan.get().withFixedSchema(schema).selectColumns(names).plan().getSplits(count);
     ScanMemory memory = ScanMemory.divideHeap(Math.clamp(splits.size(), 1, count));
     return splits.stream()
-        .<Supplier<Cursor>>map(split -> () -> new SplitCursor(new ScanReader(table, split, memory)))
+        .<Supplier<Cursor>>map(
+            split ->
+                () ->
+                    new SplitCursor(
+                        new ScanReader(table, split, memory), schema.getColumnIndexes()))
         .toList();
   }
 
   private static final class SplitCursor implements Cursor {
     private final ScanReader reader;
+    private final int[] columnsByField;
     private @Nullable RowReader row;
 
-    SplitCursor(ScanReader reader) {
+    SplitCursor(ScanReader reader, int[] columnsByField) {
+      this.columnsByField = columnsByField;
       this.reader = reader;
     }
 
@@ -51,7 +61,7 @@ record RowsRelation(Table table, Schema schema, Supplier<TableScan> scan) implem
 
     @Override
     public @Nullable Object getValue(int field) {
-      return requireNonNull(row).getObject(field);
+      return requireNonNull(row).getObject(columnsByField[field]);
     }
 
     @Override

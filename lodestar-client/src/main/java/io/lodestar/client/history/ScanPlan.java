@@ -5,6 +5,7 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.ErrorCode;
@@ -59,6 +60,11 @@ public final class ScanPlan {
   /** Returns the selected columns, in the order of the selection. */
   public List<Column> getColumns() {
     return columns.stream().map(schema::getColumn).toList();
+  }
+
+  /** Returns the indexes of {@link #getColumns} in a {@link ScanReader#getRowReader}. */
+  public int[] getColumnIndexes() {
+    return Ints.toArray(columns);
   }
 
   /**
@@ -156,6 +162,7 @@ public final class ScanPlan {
         filter,
         ranges,
         endOffsets.getEpochs(),
-        endOffsets.getTerms());
+        endOffsets.getTerms(),
+        schema.getVersion());
   }
 }

@@ -57,10 +57,15 @@ public final class ScanReader implements AutoCloseable {
                 Arrays.stream(columns), split.filter().stream().mapToInt(ColumnPredicate::column))
             .max()
             .orElse(0);
-    Schema schema =
-        lastColumn < table.getSchema().getColumnCount()
+    Schema newest =
+        Math.max(lastColumn + 1, split.schemaVersion()) <= table.getSchema().getVersion()
             ? table.getSchema()
             : table.refreshInfo().schema();
+    Schema schema =
+        newest.getPrefix(
+            split.schemaVersion() > 0
+                ? Math.min(split.schemaVersion(), newest.getVersion())
+                : newest.getUnalteredVersion());
     BitSet selected = new BitSet();
     split.columns().forEach(selected::set);
     row = new RowReader(schema);
@@ -69,7 +74,7 @@ public final class ScanReader implements AutoCloseable {
             this.table.getClient().getFileOpener(),
             new RowSelection(schema, selected, split.filter()),
             split.ranges(),
-            new ClusterScanSource(this.table, split.getEndOffsets(), memory),
+            new ClusterScanSource(this.table, schema, split.getEndOffsets(), memory),
             memory);
   }
 
@@ -81,6 +86,9 @@ public final class ScanReader implements AutoCloseable {
     } catch (IOException e) {
       close();
       throw HistoryErrors.convertFailure(table.getInfo(), e);
+    } catch (ArithmeticException e) {
+      close();
+      throw new LodestarException(ErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()), e);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -123,7 +131,8 @@ public final class ScanReader implements AutoCloseable {
         split.filter(),
         rows.getRemainingRanges(),
         split.epochs(),
-        split.terms());
+        split.terms(),
+        split.schemaVersion());
   }
 
   @Override

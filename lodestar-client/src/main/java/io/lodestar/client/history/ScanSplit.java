@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param ranges the rows to return, in at most one range for each bucket
  * @param epochs for each bucket, the epoch of its end offset, as in {@link TablePosition#getEpochs}
  * @param terms the same for {@link TablePosition#getTerms}
+ * @param schemaVersion that of the columns' names and types, or 0 for the last unaltered one
  */
 public record ScanSplit(
     UUID tableUuid,
@@ -31,8 +32,9 @@ public record ScanSplit(
     List<ColumnPredicate> filter,
     List<VersionRange> ranges,
     Map<Integer, Integer> epochs,
-    Map<Integer, Integer> terms) {
-  private static final int FORMAT_VERSION = 4;
+    Map<Integer, Integer> terms,
+    int schemaVersion) {
+  private static final int FORMAT_VERSION = 5;
 
   /** Stands for an {@link InList} where a comparison has its operator. */
   private static final int IN_LIST_CODE = 127;
@@ -52,7 +54,7 @@ public record ScanSplit(
       List<Integer> columns,
       List<ColumnPredicate> filter,
       List<VersionRange> ranges) {
-    this(tableUuid, columns, filter, ranges, Map.of(), Map.of());
+    this(tableUuid, columns, filter, ranges, Map.of(), Map.of(), 0);
   }
 
   /** Returns the position as of which the rows are read. */
@@ -78,7 +80,8 @@ public record ScanSplit(
         filter,
         ranges,
         readMap(input),
-        version < 4 ? Map.of() : readMap(input));
+        version < 4 ? Map.of() : readMap(input),
+        version < 5 ? 0 : input.readVarInt());
   }
 
   public byte[] toBytes() {
@@ -99,6 +102,7 @@ public record ScanSplit(
     }
     writeMap(epochs, output);
     writeMap(terms, output);
+    output.writeVarInt(schemaVersion);
     return output.toByteArray();
   }
 

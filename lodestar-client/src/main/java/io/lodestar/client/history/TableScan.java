@@ -5,6 +5,8 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.routing.ClientContext;
@@ -21,6 +23,7 @@ import io.lodestar.core.row.ComparisonParser;
 import io.lodestar.core.row.InList;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.UnknownColumnException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +34,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,24 +52,40 @@ public final class TableScan {
   }
 
   private final Table table;
+  private final @Nullable Schema fixedSchema;
   private final @Nullable List<String> columnNames;
   private final List<Function<Schema, List<ColumnPredicate>>> filters;
   private final PositionResolver position;
 
   /** Use {@link Table#newScan}. */
   public TableScan(Table table) {
-    this(table, null, List.of(), TableScan::fetchEndOffsets);
+    this(table, null, null, List.of(), TableScan::fetchEndOffsets);
   }
 
   private TableScan(
       Table table,
+      @Nullable Schema fixedSchema,
       @Nullable List<String> columnNames,
       List<Function<Schema, List<ColumnPredicate>>> filters,
       PositionResolver position) {
     this.table = table;
+    this.fixedSchema = fixedSchema;
     this.columnNames = columnNames;
     this.filters = filters;
     this.position = position;
+  }
+
+  /**
+   * Uses the names and types of {@code schema}, a version of the table's, instead of the current
+   * ones. The scan fails for a column that was dropped since, or a value that does not fit.
+   */
+  public TableScan withFixedSchema(Schema schema) {
+    checkArgument(
+        table.getSchema().hasPrefix(schema.getId()),
+        "schema=%s is no version of the schema of table '%s'",
+        schema,
+        table.getInfo().name());
+    return new TableScan(table, schema, columnNames, filters, position);
   }
 
   public TableScan selectColumns(String... names) {
@@ -76,7 +96,7 @@ public final class TableScan {
   public TableScan selectColumns(List<String> names) {
     checkArgument(
         Set.copyOf(names).size() == names.size(), "the columns %s have a duplicate", names);
-    return new TableScan(table, List.copyOf(names), filters, position);
+    return new TableScan(table, fixedSchema, List.copyOf(names), filters, position);
   }
 
   /** Adds conditions such as {@code stock < 5 AND sku IN ('a', 'b')}. All conditions must hold. */
@@ -129,6 +149,7 @@ public final class TableScan {
   public TableScan asOfEndOffsets(TablePosition endOffsets) {
     return new TableScan(
         table,
+        fixedSchema,
         columnNames,
         filters,
         (context, buckets) ->
@@ -148,6 +169,7 @@ public final class TableScan {
     long timestampMicros = Timestamps.toMicros(time);
     return new TableScan(
         table,
+        fixedSchema,
         columnNames,
         filters,
         (context, buckets) ->
@@ -164,30 +186,31 @@ public final class TableScan {
    *     future
    */
   public ScanPlan plan() {
-    if (columnNames == null) {
-      table.refreshInfo();
+    Schema schema = fixedSchema != null ? fixedSchema : fetchSchema();
+    while (true) {
+      List<ColumnPredicate> filter = bindFilter(schema);
+      List<Integer> buckets =
+          BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), filter);
+      TablePosition endOffsets = position.findEndOffsets(getContext(table), buckets);
+      // The changes below endOffsets may use a schema change that was made meanwhile.
+      Schema current = fetchSchema();
+      if (fixedSchema != null || !current.isAlteredAfter(schema.getVersion())) {
+        Schema planned = fixedSchema != null ? fixedSchema : current;
+        List<Integer> columns = findColumnIndexes(planned);
+        checkNotDropped(
+            planned,
+            current,
+            Stream.concat(columns.stream(), filter.stream().map(ColumnPredicate::column)));
+        return new ScanPlan(
+            table,
+            planned,
+            columns,
+            filter,
+            endOffsets,
+            Suppliers.memoize(() -> addExcludedBuckets(endOffsets, Set.copyOf(buckets))));
+      }
+      schema = current;
     }
-    return table.applyWithSchema(
-        schema -> {
-          if (columnNames != null) {
-            // Fails before the wait for the leaders.
-            var unused = findColumnIndexes(schema);
-          }
-          List<ColumnPredicate> filter =
-              filters.stream().flatMap(parser -> parser.apply(schema).stream()).toList();
-          List<Integer> buckets =
-              BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), filter);
-          TablePosition endOffsets = position.findEndOffsets(getContext(table), buckets);
-          // The changes below endOffsets may use a column that was added meanwhile.
-          Schema current = columnNames == null ? table.refreshInfo().schema() : schema;
-          return new ScanPlan(
-              table,
-              current,
-              findColumnIndexes(current),
-              filter,
-              endOffsets,
-              Suppliers.memoize(() -> addExcludedBuckets(endOffsets, Set.copyOf(buckets))));
-        });
   }
 
   /** Plans the scan and passes every row to {@code action}, on the calling thread. */
@@ -195,15 +218,45 @@ public final class TableScan {
     plan().forEachRow(action);
   }
 
+  private Schema fetchSchema() {
+    boolean usesColumns = columnNames == null || !columnNames.isEmpty() || !filters.isEmpty();
+    return usesColumns ? table.refreshInfo().schema() : table.getSchema();
+  }
+
+  private static void checkNotDropped(Schema planned, Schema current, Stream<Integer> columns) {
+    columns
+        .filter(current::isDropped)
+        .findFirst()
+        .ifPresent(
+            column -> {
+              throw new LodestarException(
+                  ErrorCode.FAILED_PRECONDITION,
+                  "column '"
+                      + planned.getColumn(column).name()
+                      + "', which the scan reads, was dropped");
+            });
+  }
+
+  /** Also checks the selected columns, so that a scan fails before the wait for the leaders. */
+  private List<ColumnPredicate> bindFilter(Schema schema) {
+    try {
+      var unused = findColumnIndexes(schema);
+      return filters.stream().flatMap(parser -> parser.apply(schema).stream()).toList();
+    } catch (UnknownColumnException e) {
+      throw getContext(table).getDefinition().toUnknownColumnFailure(e);
+    }
+  }
+
   private List<Integer> findColumnIndexes(Schema schema) {
     return columnNames == null
-        ? IntStream.range(0, schema.getColumnCount()).boxed().toList()
+        ? IntStream.of(schema.getColumnIndexes()).boxed().toList()
         : columnNames.stream().map(schema::getColumnIndex).toList();
   }
 
   private TableScan addFilter(Function<Schema, List<ColumnPredicate>> filter) {
     return new TableScan(
         table,
+        fixedSchema,
         columnNames,
         ImmutableList.<Function<Schema, List<ColumnPredicate>>>builder()
             .addAll(filters)

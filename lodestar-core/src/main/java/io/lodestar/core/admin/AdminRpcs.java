@@ -6,8 +6,8 @@ import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.core.security.Permission;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,9 @@ public final class AdminRpcs {
   /** {@code purge} deletes the history too, instead of keeping it for a restore. */
   public record DropTable(UUID requestId, String table, UUID tableUuid, boolean purge) {}
 
-  public record AddColumn(UUID requestId, String table, UUID tableUuid, Column column) {}
+  /** {@code baseVersion} is ignored for an added column, which refers to no existing one. */
+  public record AlterColumns(
+      UUID requestId, String table, UUID tableUuid, long baseVersion, SchemaChange change) {}
 
   /** Sets the named options and keeps the others. An empty value removes its option. */
   public record SetTableOptions(
@@ -204,9 +206,13 @@ public final class AdminRpcs {
       RpcMethod.ofTable(
           "admin.purgeTable", PurgeTable.class, Empty.class, Permission.ADMIN, PurgeTable::table);
 
-  public static final RpcMethod<AddColumn, TableInfo> ADD_COLUMN =
+  public static final RpcMethod<AlterColumns, TableInfo> ALTER_COLUMNS =
       RpcMethod.ofTable(
-          "admin.addColumn", AddColumn.class, TableInfo.class, Permission.ADMIN, AddColumn::table);
+          "admin.alterColumns",
+          AlterColumns.class,
+          TableInfo.class,
+          Permission.ADMIN,
+          AlterColumns::table);
 
   public static final RpcMethod<SetTableOptions, TableInfo> SET_TABLE_OPTIONS =
       RpcMethod.ofTable(

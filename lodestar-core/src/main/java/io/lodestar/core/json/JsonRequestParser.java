@@ -288,7 +288,7 @@ public final class JsonRequestParser {
         kind);
     if (kind.equals("delete")) {
       OperationWriter.writeDelete(output, beforeImage, List.of());
-    } else if (IntStream.range(0, schema.getColumnCount()).allMatch(row::isAssigned)) {
+    } else if (IntStream.of(schema.getColumnIndexes()).allMatch(row::isAssigned)) {
       OperationWriter.writeUpsert(output, row, List.of());
     } else {
       OperationWriter.writeUpdate(output, row, null, List.of());

@@ -1,5 +1,6 @@
 package io.lodestar.core.protocol;
 
+import io.lodestar.core.schema.SchemaMismatchException;
 import io.lodestar.core.schema.UnknownColumnException;
 
 /** Names the operation of a list that caused an error, as in {@code ops[2]: ...}. */
@@ -15,6 +16,8 @@ public final class OperationErrors {
       String listName, int index, IllegalArgumentException cause) {
     return cause instanceof UnknownColumnException
         ? cause
-        : new IllegalArgumentException(formatMessage(listName, index, cause), cause);
+        : cause instanceof SchemaMismatchException
+            ? new SchemaMismatchException(formatMessage(listName, index, cause), cause)
+            : new IllegalArgumentException(formatMessage(listName, index, cause), cause);
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.Comparison;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A reusable cursor that decodes and validates one untrusted write of {@link OperationWriter}: a
  * single operation, or those of a batch. Invalid input throws {@link MalformedDataException} or
- * {@link IllegalArgumentException}.
+ * {@link IllegalArgumentException}. A write from before a widening is converted first, so all
+ * offsets point into {@link #getArray}.
  */
 public final class OperationReader {
   /** The action on a column that an update does not assign. */
@@ -30,6 +32,7 @@ public final class OperationReader {
   private final ByteReader input = new ByteReader();
   private final ByteReader conditions = new ByteReader();
   private final RowValidator validator = new RowValidator();
+  private final @Nullable OperationConverter converter;
   private final byte[] actions;
   private final int[] operandOffsets;
   private final int[] operandLengths;
@@ -47,6 +50,7 @@ public final class OperationReader {
 
   public OperationReader(Schema schema) {
     this.schema = schema;
+    converter = schema.getWidenings().isEmpty() ? null : new OperationConverter(schema);
     actions = new byte[schema.getColumnCount()];
     operandOffsets = new int[schema.getColumnCount()];
     operandLengths = new int[schema.getColumnCount()];
@@ -63,6 +67,15 @@ public final class OperationReader {
       input.skip(1);
       remainingCount = input.readVarInt();
       OperationWriter.checkBatchSize(remainingCount);
+    }
+    if (converter != null) {
+      int position = input.getPosition();
+      byte[] converted = converter.convertOperations(input, remainingCount);
+      if (converted == null) {
+        input.wrap(array, position, offset + length - position);
+      } else {
+        input.wrap(converted, 0, converted.length);
+      }
     }
     return remainingCount;
   }
@@ -131,11 +144,6 @@ public final class OperationReader {
 
   public int getValueLength() {
     return valueLength;
-  }
-
-  /** Returns the offset after the count of the conditions. */
-  int getConditionsOffset() {
-    return conditionsOffset;
   }
 
   /** Returns the encoding of each condition. */
@@ -224,8 +232,41 @@ public final class OperationReader {
     return true;
   }
 
+  /** Throws {@link IllegalArgumentException} if the operation tests or sets a dropped column. */
+  public void checkNoDroppedColumn() {
+    if (!schema.hasDroppedColumns()) {
+      return;
+    }
+    for (conditions.wrap(getArray(), conditionsOffset, conditionsLength);
+        conditions.hasRemaining(); ) {
+      int start = conditions.getPosition();
+      validateCondition(conditions);
+      if (getArray()[start] == OperationWriter.IF_COLUMN) {
+        checkNotDropped(schema.resolveReference(Bytes.getVarInt(getArray(), start + 1)));
+      }
+    }
+    if (kind == OperationWriter.UPDATE) {
+      for (int index = 0; index < assignmentCount; index++) {
+        checkNotDropped(assignedColumns[index]);
+      }
+    } else if (kind == OperationWriter.UPSERT) {
+      int slotCount = Bytes.getVarInt(getArray(), valueOffset);
+      int nullsOffset = valueOffset + Bytes.getVarIntLength(slotCount);
+      for (int slot = 0; slot < slotCount; slot++) {
+        if (!Bytes.getBit(getArray(), nullsOffset, slot)) {
+          checkNotDropped(schema.getValueColumn(slot));
+        }
+      }
+    }
+  }
+
+  private void checkNotDropped(int column) {
+    checkArgument(
+        !schema.isDropped(column), "column '%s' was dropped", schema.getColumn(column).name());
+  }
+
   private boolean testComparison(RowReader row) {
-    int column = conditions.readVarInt();
+    int column = readColumn(conditions);
     Comparison.Operator operator = Comparison.Operator.fromCode(conditions.readByte());
     int cellOffset = conditions.getPosition();
     if (operator.hasOperand()) {
@@ -284,6 +325,11 @@ public final class OperationReader {
   }
 
   private int readColumn(ByteReader input) {
+    int reference = readReference(schema, input);
+    return converter == null ? reference : schema.resolveReference(reference);
+  }
+
+  static int readReference(Schema schema, ByteReader input) {
     int column = input.readVarInt();
     checkArgument(
         column < schema.getColumnCount(),

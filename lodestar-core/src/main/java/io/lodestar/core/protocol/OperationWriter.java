@@ -11,6 +11,7 @@ import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaMismatchException;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  *             | byte IF_COLUMN, varint column, byte operator, cell (none for the null tests)
  * </pre>
  *
- * Every method throws {@link IllegalArgumentException} on invalid input, and may then leave part of
- * an operation in {@code output}.
+ * A column is written as its {@linkplain Schema#getReference reference}, and a value has its slot
+ * count, so every later version of the schema can decode an operation.
+ *
+ * <p>Every method throws {@link IllegalArgumentException} on invalid input, and may then leave part
+ * of an operation in {@code output}.
  */
 public final class OperationWriter {
   public static final int UPSERT = 1;
@@ -176,12 +180,12 @@ public final class OperationWriter {
     row.writeKey(output);
     output.writeVarInt(conditions.size());
     for (int index = 0; index < conditions.size(); index++) {
-      writeCondition(output, conditions.get(index));
+      writeCondition(output, row.getSchema(), conditions.get(index));
     }
     return keyLength;
   }
 
-  private static void writeCondition(ByteWriter output, Condition condition) {
+  private static void writeCondition(ByteWriter output, Schema schema, Condition condition) {
     if (condition instanceof Condition.Existence existence) {
       output.writeByte(existence.exists() ? IF_EXISTS : IF_ABSENT);
     } else if (condition instanceof Condition.VersionEquals versionEquals) {
@@ -190,7 +194,7 @@ public final class OperationWriter {
     } else {
       Comparison comparison = (Comparison) condition;
       output.writeByte(IF_COLUMN);
-      output.writeVarInt(comparison.column());
+      output.writeVarInt(schema.getReference(comparison.column()));
       output.writeByte(comparison.operator().getCode());
       output.writeBytes(comparison.cell());
     }
@@ -198,7 +202,7 @@ public final class OperationWriter {
 
   private static void writeAssignment(
       ByteWriter output, int column, int action, RowBuilder source) {
-    output.writeVarInt(column);
+    output.writeVarInt(source.getSchema().getReference(column));
     output.writeByte(action);
     if (action != SET_NULL) {
       source.copyCell(column, output);
@@ -209,11 +213,12 @@ public final class OperationWriter {
     Schema schema = row.getSchema();
     String name = schema.getColumn(column).name();
     checkArgument(!schema.isKeyColumn(column), "key column '%s' cannot be incremented", name);
-    checkArgument(
-        schema.getType(column).isNumeric(),
-        "column '%s' has type %s and cannot be incremented",
-        name,
-        schema.getType(column));
+    if (!schema.getType(column).isNumeric()) {
+      throw new SchemaMismatchException(
+          "column '%s' has type %s and cannot be incremented"
+              .formatted(name, schema.getType(column)),
+          null);
+    }
     checkArgument(!increments.isNull(column), "the increment of column '%s' is null", name);
     checkArgument(!row.isAssigned(column), "column '%s' is both set and incremented", name);
   }

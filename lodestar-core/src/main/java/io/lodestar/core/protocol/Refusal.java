@@ -43,8 +43,8 @@ public enum Refusal {
   /** The caller lacks the permission. */
   PERMISSION_DENIED(8),
   /**
-   * A lookup's schema lacks columns. The detail is the index of the first, and the message their
-   * definitions.
+   * A lookup's schema lacks changes, or a write's lacks one that adds no column. The detail is the
+   * request's schema version, and the message the later changes.
    */
   SCHEMA_OUTDATED(9),
 

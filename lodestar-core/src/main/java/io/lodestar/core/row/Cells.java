@@ -1,6 +1,7 @@
 package io.lodestar.core.row;
 
 import com.google.common.base.Utf8;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
@@ -184,6 +185,51 @@ public final class Cells {
       }
       default -> throw new IllegalArgumentException(type + " is not numeric");
     }
+  }
+
+  /**
+   * Writes a cell of {@code type} as one of {@code newType}, where either type widens to the other
+   * or they are equal. Returns false, having written nothing, if the value does not fit exactly.
+   */
+  @CanIgnoreReturnValue
+  public static boolean convert(
+      DataType type, byte[] array, int offset, DataType newType, ByteWriter output) {
+    if (type.equals(newType)) {
+      output.writeBytes(array, offset, getLength(type, array, offset));
+      return true;
+    }
+    switch (newType.kind()) {
+      case BIGINT -> output.writeLong(Bytes.getInt(array, offset));
+      case DOUBLE -> output.writeLong(Double.doubleToLongBits(getFloat(array, offset)));
+      case INT -> {
+        long value = Bytes.getLong(array, offset);
+        if (value != (int) value) {
+          return false;
+        }
+        output.writeInt((int) value);
+      }
+      case FLOAT -> {
+        double value = getDouble(array, offset);
+        if (Double.compare(value, (float) value) != 0) {
+          return false;
+        }
+        output.writeInt(Float.floatToIntBits((float) value));
+      }
+      default -> {
+        BigDecimal value = getDecimal(type, array, offset);
+        if (value.precision() > newType.precision()) {
+          return false;
+        }
+        writeDecimal(newType, value.unscaledValue(), output);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the length of a valid cell. */
+  public static int getLength(DataType type, byte[] array, int offset) {
+    int width = type.getWidth();
+    return width == DataType.VARIABLE_WIDTH ? getContentEnd(array, offset) - offset : width;
   }
 
   /** Returns whether an unscaled value has at most the digits of a decimal type with p ≤ 18. */

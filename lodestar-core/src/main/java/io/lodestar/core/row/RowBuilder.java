@@ -8,6 +8,7 @@ import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaMismatchException;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -231,7 +232,10 @@ public final class RowBuilder {
 
   private void checkNullable(int column) {
     if (!schema.getColumn(column).nullable()) {
-      throw new IllegalArgumentException(describeNullViolation(schema, column));
+      String message = describeNullViolation(schema, column);
+      throw schema.isKeyColumn(column)
+          ? new IllegalArgumentException(message)
+          : new SchemaMismatchException(message, null);
     }
   }
 

@@ -1,8 +1,11 @@
 package io.lodestar.core.row;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -16,22 +19,39 @@ import org.jspecify.annotations.Nullable;
  * value  varint slotCount, a bitmap of the null slots, the cells of the other slots
  * </pre>
  *
- * Columns beyond {@code slotCount} were added later, and are null. The typed getters do not check
- * the column's type, and must not be called on a null column.
+ * Columns beyond {@code slotCount} were added later, and are null. A row from before a widening is
+ * read with the widened type. The typed getters do not check the column's type, and must not be
+ * called on a null column. Those of a type that was widened still read the values that fit it, and
+ * throw {@link ArithmeticException} for others.
  */
 public final class RowReader {
+  /** The copy of a row from before a widening, with the current types. */
+  private static final class WidenedRow {
+    final RowConverter converter;
+    final ByteWriter buffer = new ByteWriter();
+    byte[] source = EMPTY;
+
+    WidenedRow(Schema schema) {
+      converter = new RowConverter(schema);
+    }
+  }
+
+  private static final int MAX_IDLE_BUFFER_BYTES = 16 << 10;
   private static final int NULL = -1;
   private static final byte[] EMPTY = new byte[0];
 
   private final Schema schema;
   private final int[] starts;
   private final int[] ends;
+  private final int minCurrentSlotCount;
+  private @Nullable WidenedRow widenedRow;
   private byte[] keyArray = EMPTY;
   private byte[] valueArray = EMPTY;
 
   /** Creates a reader in which every column is null. */
   public RowReader(Schema schema) {
     this.schema = schema;
+    minCurrentSlotCount = schema.getMinCurrentSlotCount();
     starts = new int[schema.getColumnCount()];
     ends = new int[schema.getColumnCount()];
     Arrays.fill(starts, NULL);
@@ -68,10 +88,18 @@ public final class RowReader {
     }
   }
 
-  /** Locates the value columns. Columns that are newer than this reader's schema are ignored. */
+  /**
+   * Locates the value columns. Columns that are newer than this reader's schema are ignored, but
+   * the schema must have every widening that the value has.
+   */
   public void wrapValue(byte[] array, int offset) {
-    valueArray = array;
     int slotCount = Bytes.getVarInt(array, offset);
+    if (slotCount < minCurrentSlotCount) {
+      array = widenValue(array, offset);
+      offset = 0;
+      slotCount = schema.getValueColumnCount();
+    }
+    valueArray = array;
     int bitmapOffset = offset + Bytes.getVarIntLength(slotCount);
     int position = bitmapOffset + Bytes.getBitmapLength(slotCount);
     for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
@@ -88,6 +116,10 @@ public final class RowReader {
   public void releaseArrays() {
     keyArray = EMPTY;
     valueArray = EMPTY;
+    if (widenedRow != null) {
+      widenedRow.source = EMPTY;
+      widenedRow.buffer.clearAndTrim(MAX_IDLE_BUFFER_BYTES);
+    }
   }
 
   /**
@@ -95,6 +127,10 @@ public final class RowReader {
    * same array. See {@link io.lodestar.core.change.ChangeReader}.
    */
   public void applyUndo(int undoOffset, int slotCount) {
+    if (slotCount < minCurrentSlotCount) {
+      undoOffset = widenUndo(undoOffset, slotCount);
+      slotCount = schema.getValueColumnCount();
+    }
     int nullsOffset = undoOffset + Bytes.getBitmapLength(slotCount);
     int position = nullsOffset + Bytes.getBitmapLength(slotCount);
     for (int slot = 0; slot < Math.min(slotCount, schema.getValueColumnCount()); slot++) {
@@ -163,16 +199,28 @@ public final class RowReader {
 
   /** Reads an INT, or the epoch day of a DATE. */
   public int getInt(int column) {
-    return Bytes.getInt(getArray(column), starts[column]);
+    return getCellLength(column) == Integer.BYTES
+        ? Bytes.getInt(getArray(column), starts[column])
+        : Bytes.getInt(narrowCell(column, DataType.INT), 0);
   }
 
   /** Reads a BIGINT, the microseconds of a TIMESTAMP, or an unscaled DECIMAL with p ≤ 18. */
   public long getLong(int column) {
-    return Bytes.getLong(getArray(column), starts[column]);
+    return getCellLength(column) == Long.BYTES
+        ? Bytes.getLong(getArray(column), starts[column])
+        : Bytes.getLong(
+            narrowCell(
+                column,
+                DataType.ofDecimal(
+                    DataType.MAX_COMPACT_PRECISION,
+                    Math.min(DataType.MAX_COMPACT_PRECISION, schema.getType(column).scale()))),
+            0);
   }
 
   public float getFloat(int column) {
-    return Cells.getFloat(getArray(column), starts[column]);
+    return getCellLength(column) == Float.BYTES
+        ? Cells.getFloat(getArray(column), starts[column])
+        : Cells.getFloat(narrowCell(column, DataType.FLOAT), 0);
   }
 
   public double getDouble(int column) {
@@ -221,6 +269,42 @@ public final class RowReader {
         other.getArray(column),
         other.starts[column],
         other.ends[column]);
+  }
+
+  private byte[] widenValue(byte[] array, int offset) {
+    if (widenedRow == null) {
+      widenedRow = new WidenedRow(schema);
+    }
+    widenedRow.source = array;
+    widenedRow.buffer.clear();
+    widenedRow.converter.convertValue(
+        array, offset, schema.getValueColumnCount(), widenedRow.buffer);
+    return widenedRow.buffer.getArray();
+  }
+
+  /** Returns the offset of the converted section, which follows the converted value. */
+  private int widenUndo(int undoOffset, int slotCount) {
+    WidenedRow row = requireNonNull(widenedRow);
+    int newOffset = row.buffer.getLength();
+    row.converter.convertUndo(
+        row.source, undoOffset, slotCount, schema.getValueColumnCount(), row.buffer);
+    valueArray = row.buffer.getArray();
+    return newOffset;
+  }
+
+  private byte[] narrowCell(int column, DataType type) {
+    var cell = new ByteWriter(Long.BYTES);
+    if (!type.widensTo(schema.getType(column))
+        || !Cells.convert(schema.getType(column), getArray(column), starts[column], type, cell)) {
+      throw new ArithmeticException(
+          "column '%s' has type %s, and its value %s cannot be read as %s"
+              .formatted(
+                  schema.getColumn(column).name(),
+                  schema.getType(column),
+                  getObject(column),
+                  type));
+    }
+    return cell.getArray();
   }
 
   private int locateCell(int column, byte[] array, int position, boolean isNull) {

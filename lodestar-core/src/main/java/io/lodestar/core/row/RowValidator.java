@@ -41,17 +41,27 @@ public final class RowValidator {
               + " value columns; the table has "
               + schema.getValueColumnCount());
     }
+    int minCurrentSlotCount = schema.getMinCurrentSlotCount();
     int bitmapOffset = input.skip(Bytes.getBitmapLength(slotCount));
     for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
       Column column = schema.getColumn(schema.getValueColumn(slot));
       if (slot < slotCount && !Bytes.getBit(array, bitmapOffset, slot)) {
-        Cells.validate(column, input);
+        Cells.validate(
+            slotCount < minCurrentSlotCount ? getOldColumn(schema, slot, slotCount) : column,
+            input);
       } else if (!column.nullable()) {
         throw new MalformedDataException(
             RowBuilder.describeNullViolation(schema, schema.getValueColumn(slot)));
       }
     }
     checkConsumed("value");
+  }
+
+  private static Column getOldColumn(Schema schema, int slot, int slotCount) {
+    int column = schema.getValueColumn(slot);
+    return schema
+        .getColumn(column)
+        .withType(schema.getTypeAt(column, slotCount + schema.getKeyColumnCount()));
   }
 
   private void checkConsumed(String partName) {

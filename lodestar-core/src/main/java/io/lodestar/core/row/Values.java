@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.math.DoubleMath;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.SchemaMismatchException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -217,13 +218,13 @@ public final class Values {
         Ascii.truncate(
             value instanceof byte[] ? "bytes" : value.toString(), MAX_QUOTED_LENGTH, "...");
     String description = value instanceof String ? "the string '" + text + "'" : text;
-    return new IllegalArgumentException(
+    String message =
         "column '"
             + column.name()
             + "' has type "
             + column.type()
             + " and cannot hold "
-            + description,
-        cause);
+            + description;
+    return new SchemaMismatchException(message, cause);
   }
 }

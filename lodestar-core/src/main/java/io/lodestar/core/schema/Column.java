@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A named, typed column. Names that start with an underscore are reserved for history columns. */
 public record Column(String name, DataType type, boolean nullable) {
@@ -36,7 +37,11 @@ public record Column(String name, DataType type, boolean nullable) {
    * Parses comma-separated definitions, such as {@code sku STRING, price DECIMAL(10,2) NOT NULL}.
    */
   public static List<Column> parseList(String definitions) {
-    return SEPARATOR.splitAsStream(definitions).map(Column::parse).toList();
+    return splitList(definitions).map(Column::parse).toList();
+  }
+
+  static Stream<String> splitList(String definitions) {
+    return SEPARATOR.splitAsStream(definitions);
   }
 
   /** The inverse of {@link #parseList}. */
@@ -52,6 +57,10 @@ public record Column(String name, DataType type, boolean nullable) {
         objectKind,
         name,
         Limits.MAX_NAME_LENGTH);
+  }
+
+  public Column withType(DataType newType) {
+    return newType.equals(type) ? this : new Column(name, newType, nullable);
   }
 
   @Override

@@ -106,6 +106,18 @@ public record DataType(Kind kind, int precision, int scale) {
     };
   }
 
+  /**
+   * Returns whether Iceberg allows this promotion. {@code wider} then holds every value exactly.
+   */
+  public boolean widensTo(DataType wider) {
+    return switch (kind) {
+      case INT -> wider.kind == Kind.BIGINT;
+      case FLOAT -> wider.kind == Kind.DOUBLE;
+      case DECIMAL -> wider.kind == kind && wider.scale == scale && wider.precision > precision;
+      default -> false;
+    };
+  }
+
   @JsonValue
   @Override
   public String toString() {

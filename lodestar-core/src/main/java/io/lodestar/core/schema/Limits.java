@@ -3,6 +3,10 @@ package io.lodestar.core.schema;
 /** The sizes above which input is refused. */
 public final class Limits {
   public static final int MAX_COLUMN_COUNT = 1000;
+
+  /** The limit on the columns that a table has ever had, plus its drops, renames and widenings. */
+  public static final int MAX_SCHEMA_VERSION = 1023;
+
   public static final int MAX_NAME_LENGTH = 128;
   public static final int MAX_BUCKET_COUNT = 65_536;
   public static final int MAX_KEY_BYTES = 8 << 10;

@@ -8,57 +8,88 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.lodestar.core.bytes.Bytes;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The columns and keys of a table. Columns are only ever appended, so a column's index is its
- * permanent id, and the newest schema decodes every older row.
+ * The columns and keys of a table, and the changes that led to them.
+ *
+ * <p>A column's index is its permanent field id. Every {@link SchemaChange} takes the next index,
+ * also one that adds no column, so the number of indexes is the schema's <em>version</em>, and the
+ * newest schema decodes every older row. After a drop, a rename or a widening some indexes are
+ * unused: {@link #getColumns} and {@link #getColumnIndexes} omit them.
  *
  * <p>A row is stored as a key (the primary-key cells, in primary-key order) and a value (the other
- * columns). A column's <em>slot</em> is its index among the key columns or among the value columns.
+ * columns). A column's <em>slot</em> is its index among the key columns or among the value columns,
+ * the unused ones included. A value's slot count therefore identifies the version that wrote it.
  */
 @JsonAutoDetect(getterVisibility = Visibility.NONE, isGetterVisibility = Visibility.NONE)
 public final class Schema {
+  /** A change of a column's type. {@code index} is the one that the change took. */
+  public record Widening(int index, int column, DataType oldType, DataType newType) {}
+
+  /** The JSON form. {@code changes} start with the first that adds no column. */
+  record Definition(
+      List<Column> columns,
+      List<String> primaryKey,
+      List<String> bucketKey,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SchemaChange> changes) {
+    Definition {
+      changes = changes == null ? List.of() : List.copyOf(changes);
+    }
+  }
+
   private static final Hasher64 HASHER = Hashing.xxh3_64();
-  private static final int ID_COUNT_MASK = Integer.highestOneBit(Limits.MAX_COLUMN_COUNT) * 2 - 1;
+  private static final int ID_COUNT_MASK = Integer.highestOneBit(Limits.MAX_SCHEMA_VERSION) * 2 - 1;
 
   /** A schema id fits in a varint of four bytes. */
   private static final int ID_HASH_MASK = ((1 << 28) - 1) & ~ID_COUNT_MASK;
 
+  private final Definition definition;
+
+  /** By index, the unused ones included. */
+  private final List<Column> indexedColumns;
+
   private final List<Column> columns;
+  private final int[] columnIndexes;
   private final List<String> primaryKey;
   private final List<String> bucketKey;
-  private final Map<String, Integer> indexesByName = new HashMap<>();
+  private final Map<String, Integer> indexesByName;
+  private final Map<String, Integer> firstIndexesByFormerName;
+  private final BitSet droppedColumns;
+  private final List<Widening> widenings;
+  private final int[] references;
   private final int[] keyColumns;
   private final int[] valueColumns;
   private final DataType[] types;
   private final int[] widths;
   private final boolean[] keyFlags;
 
-  /** By column count, the id of the schema that has only those first columns. */
+  /** By version, the id of that version of this schema. */
   private final int[] prefixIds;
 
   /**
    * Makes the key columns {@code NOT NULL}. {@code bucketKey} is a prefix of {@code primaryKey}.
    */
-  @JsonCreator
-  public Schema(
-      @JsonProperty("columns") List<Column> columns,
-      @JsonProperty("primaryKey") List<String> primaryKey,
-      @JsonProperty("bucketKey") List<String> bucketKey) {
+  public Schema(List<Column> columns, List<String> primaryKey, List<String> bucketKey) {
+    this(columns, primaryKey, bucketKey, List.of());
+  }
+
+  private Schema(
+      List<Column> columns,
+      List<String> primaryKey,
+      List<String> bucketKey,
+      List<SchemaChange> changes) {
     checkArgument(
         columns.size() <= Limits.MAX_COLUMN_COUNT,
         "%s columns exceed the limit of %s",
@@ -74,34 +105,54 @@ public final class Schema {
         "bucket key %s is not a prefix of primary key %s",
         bucketKey,
         primaryKey);
-    // SQL engines ignore letter case, so names that differ only in case would collide there.
-    Set<String> foldedNames = new HashSet<>();
-    for (Column column : columns) {
-      checkArgument(
-          foldedNames.add(column.name().toLowerCase(Locale.ROOT)),
-          "column '%s' is defined twice",
-          column.name());
-      indexesByName.put(column.name(), indexesByName.size());
+    var editor = new SchemaEditor(columns, primaryKey);
+    int additionCount = 0;
+    while (additionCount < changes.size()
+        && changes.get(additionCount) instanceof SchemaChange.AddColumn) {
+      editor.applyChange(changes.get(additionCount++));
     }
-    this.primaryKey = List.copyOf(primaryKey);
-    this.bucketKey = List.copyOf(bucketKey);
+    definition =
+        new Definition(
+            List.copyOf(editor.columns),
+            List.copyOf(primaryKey),
+            List.copyOf(bucketKey),
+            changes.subList(additionCount, changes.size()));
+    definition.changes().forEach(editor::applyChange);
+
+    indexedColumns = isAltered() ? List.copyOf(editor.columns) : definition.columns();
+    columnIndexes = editor.listColumnIndexes();
     this.columns =
-        columns.stream()
-            .map(
-                column ->
-                    primaryKey.contains(column.name())
-                        ? new Column(column.name(), column.type(), false)
-                        : column)
-            .toList();
-    keyColumns = primaryKey.stream().mapToInt(this::getColumnIndex).toArray();
-    keyFlags = new boolean[columns.size()];
+        isAltered()
+            ? Arrays.stream(columnIndexes).mapToObj(indexedColumns::get).toList()
+            : indexedColumns;
+    indexesByName = editor.indexesByName;
+    firstIndexesByFormerName = editor.firstIndexesByFormerName;
+    droppedColumns = editor.droppedColumns;
+    widenings = List.copyOf(editor.widenings);
+    references = IntStream.range(0, indexedColumns.size()).toArray();
+    widenings.forEach(widening -> references[widening.column()] = widening.index());
+    keyColumns = editor.keyColumns;
+    this.primaryKey =
+        Arrays.stream(keyColumns).mapToObj(column -> getColumn(column).name()).toList();
+    this.bucketKey = this.primaryKey.subList(0, bucketKey.size());
+    keyFlags = new boolean[indexedColumns.size()];
     for (int column : keyColumns) {
       keyFlags[column] = true;
     }
-    valueColumns = IntStream.range(0, columns.size()).filter(column -> !keyFlags[column]).toArray();
-    types = columns.stream().map(Column::type).toArray(DataType[]::new);
+    valueColumns =
+        IntStream.range(0, keyFlags.length).filter(column -> !keyFlags[column]).toArray();
+    types = indexedColumns.stream().map(Column::type).toArray(DataType[]::new);
     widths = Arrays.stream(types).mapToInt(DataType::getWidth).toArray();
-    prefixIds = computePrefixIds(this.columns);
+    prefixIds = computePrefixIds(listChanges(0));
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Schema fromDefinition(Definition definition) {
+    return new Schema(
+        definition.columns(),
+        definition.primaryKey(),
+        definition.bucketKey(),
+        definition.changes());
   }
 
   /** Returns a schema whose bucket key is the whole primary key. See {@link Column#parseList}. */
@@ -116,60 +167,190 @@ public final class Schema {
 
   /** Returns the next schema. The new column is null in all existing rows. */
   public Schema withColumn(Column column) {
-    checkArgument(
-        column.nullable(),
-        "added column '%s' cannot be NOT NULL, because existing rows have no value for it",
-        column.name());
-    List<Column> extended = new ArrayList<>(columns);
-    extended.add(column);
-    return new Schema(extended, primaryKey, bucketKey);
+    return withChanges(List.of(new SchemaChange.AddColumn(column)));
   }
 
-  @JsonProperty
+  /**
+   * Returns a later version, or throws {@link IllegalArgumentException} for an impossible change.
+   */
+  public Schema withChanges(List<SchemaChange> changes) {
+    return new Schema(
+        definition.columns(),
+        definition.primaryKey(),
+        definition.bucketKey(),
+        Stream.concat(definition.changes().stream(), changes.stream()).toList());
+  }
+
+  /** Returns this schema as it was at {@code version}, which has all key columns. */
+  public Schema getPrefix(int version) {
+    if (version == getVersion()) {
+      return this;
+    }
+    int columnCount = Math.min(version, definition.columns().size());
+    return new Schema(
+        definition.columns().subList(0, columnCount),
+        definition.primaryKey(),
+        definition.bucketKey(),
+        definition.changes().subList(0, version - columnCount));
+  }
+
+  /** Returns the changes after {@code version}. Those after version 0 add the first columns. */
+  public List<SchemaChange> listChanges(int version) {
+    return Stream.concat(
+            definition.columns().stream().<SchemaChange>map(SchemaChange.AddColumn::new),
+            definition.changes().stream())
+        .skip(version)
+        .toList();
+  }
+
+  /** Returns the number of indexes. Each change increments it. */
+  public int getVersion() {
+    return types.length;
+  }
+
+  /** Returns whether a column was ever dropped, renamed or widened. */
+  public boolean isAltered() {
+    return !definition.changes().isEmpty();
+  }
+
+  /** Returns whether a column was dropped, renamed or widened after {@code version}. */
+  public boolean isAlteredAfter(int version) {
+    List<SchemaChange> changes = definition.changes();
+    for (int index = Math.max(0, version - definition.columns().size());
+        index < changes.size();
+        index++) {
+      if (!(changes.get(index) instanceof SchemaChange.AddColumn)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the last version before any column was dropped, renamed or widened. */
+  public int getUnalteredVersion() {
+    return definition.columns().size();
+  }
+
+  /** Returns the columns that exist. Their indexes are {@link #getColumnIndexes}. */
   public List<Column> getColumns() {
     return columns;
   }
 
-  @JsonProperty
+  public int[] getColumnIndexes() {
+    return columnIndexes.clone();
+  }
+
   public List<String> getPrimaryKey() {
     return primaryKey;
   }
 
-  @JsonProperty
   public List<String> getBucketKey() {
     return bucketKey;
   }
 
   /**
-   * Returns the column count and a hash of the columns. The count alone is ambiguous, because a
-   * forced recovery of the controller can forget a column, whose index is then used again.
+   * Returns the version and a hash of the changes. The version alone is ambiguous, because a forced
+   * recovery of the controller can forget a change, whose index is then used again.
    */
   public int getId() {
     return prefixIds[types.length];
   }
 
-  public static int extractColumnCount(int schemaId) {
+  public static int extractVersion(int schemaId) {
     return schemaId & ID_COUNT_MASK;
   }
 
   /** Returns whether {@code schemaId} identifies this schema or one of its predecessors. */
   public boolean hasPrefix(int schemaId) {
-    int columnCount = extractColumnCount(schemaId);
-    return columnCount < prefixIds.length && prefixIds[columnCount] == schemaId;
+    int version = extractVersion(schemaId);
+    return version < prefixIds.length && prefixIds[version] == schemaId;
   }
 
-  /** Returns whether {@code other} has a different column at some index. */
+  /** Returns whether neither this schema nor {@code other} is a version of the other. */
   public boolean conflictsWith(Schema other) {
-    int commonCount = Math.min(getColumnCount(), other.getColumnCount());
-    return !columns.subList(0, commonCount).equals(other.columns.subList(0, commonCount));
+    int version = Math.min(getVersion(), other.getVersion());
+    return !listChanges(0).subList(0, version).equals(other.listChanges(0).subList(0, version));
   }
 
+  /** Returns the number of indexes, the unused ones included. */
   public int getColumnCount() {
     return types.length;
   }
 
+  /**
+   * Returns the column at an index. At an unused one it is nullable, and its name means nothing.
+   */
   public Column getColumn(int column) {
-    return columns.get(column);
+    return indexedColumns.get(column);
+  }
+
+  /** Returns whether {@code column} is the index of one of {@link #getColumns}. */
+  public boolean hasColumn(int column) {
+    return Arrays.binarySearch(columnIndexes, column) >= 0;
+  }
+
+  /** Returns whether {@code column} was dropped. Rows from before the drop keep its cells. */
+  public boolean isDropped(int column) {
+    return droppedColumns.get(column);
+  }
+
+  public boolean hasDroppedColumns() {
+    return !droppedColumns.isEmpty();
+  }
+
+  /** Returns the first column that ever had the name that {@code column} has. */
+  public int getFirstNameHolder(int column) {
+    return firstIndexesByFormerName.getOrDefault(getColumn(column).name(), column);
+  }
+
+  /** Returns the widenings, oldest first. */
+  public List<Widening> getWidenings() {
+    return widenings;
+  }
+
+  public boolean isWidenedAfter(int version) {
+    return !widenings.isEmpty() && widenings.get(widenings.size() - 1).index() >= version;
+  }
+
+  /** Returns the slot count from which a value has the current type in each slot. */
+  public int getMinCurrentSlotCount() {
+    return widenings.isEmpty()
+        ? 0
+        : widenings.get(widenings.size() - 1).index() + 1 - keyColumns.length;
+  }
+
+  /**
+   * Returns the number that stands for {@code column} and its current type in operations and stream
+   * blocks: the index of its last widening, or else its own.
+   */
+  public int getReference(int column) {
+    return references[column];
+  }
+
+  /** Returns the column of a reference of this or an earlier version. */
+  public int resolveReference(int reference) {
+    for (int index = 0; index < widenings.size(); index++) {
+      if (widenings.get(index).index() == reference) {
+        return widenings.get(index).column();
+      }
+    }
+    return reference;
+  }
+
+  /** Returns the type of the cells that follow a reference of this or an earlier version. */
+  public DataType getReferenceType(int reference) {
+    return getTypeAt(resolveReference(reference), reference + 1);
+  }
+
+  /** Returns the type that {@code column} had at {@code version}, or its first if it came later. */
+  public DataType getTypeAt(int column, int version) {
+    for (int index = 0; index < widenings.size(); index++) {
+      Widening widening = widenings.get(index);
+      if (widening.column() == column && widening.index() >= version) {
+        return widening.oldType();
+      }
+    }
+    return types[column];
   }
 
   public DataType getType(int column) {
@@ -185,11 +366,7 @@ public final class Schema {
   public int getColumnIndex(String name) {
     Integer index = indexesByName.get(name);
     if (index == null) {
-      throw new UnknownColumnException(
-          "unknown column '"
-              + name
-              + "'; the columns are "
-              + columns.stream().map(Column::name).toList());
+      throw new UnknownColumnException(name, columns);
     }
     return index;
   }
@@ -222,6 +399,11 @@ public final class Schema {
   /** Returns the column in value slot {@code slot}. Value columns keep their schema order. */
   public int getValueColumn(int slot) {
     return valueColumns[slot];
+  }
+
+  /** The inverse of {@link #getValueColumn}. */
+  public int getValueSlot(int column) {
+    return Arrays.binarySearch(valueColumns, column);
   }
 
   /** Returns the length of the bucket-key prefix of a valid key, or of a valid bucket key. */
@@ -264,15 +446,12 @@ public final class Schema {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Schema schema
-        && columns.equals(schema.columns)
-        && primaryKey.equals(schema.primaryKey)
-        && bucketKey.equals(schema.bucketKey);
+    return other instanceof Schema schema && definition.equals(schema.definition);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(columns, primaryKey, bucketKey);
+    return getId();
   }
 
   @Override
@@ -280,11 +459,16 @@ public final class Schema {
     return columns + " primary key " + primaryKey + " bucket key " + bucketKey;
   }
 
-  private static int[] computePrefixIds(List<Column> columns) {
-    int[] ids = new int[columns.size() + 1];
+  @JsonValue
+  Definition getDefinition() {
+    return definition;
+  }
+
+  private static int[] computePrefixIds(List<SchemaChange> changes) {
+    int[] ids = new int[changes.size() + 1];
     HashStream64 hash = HASHER.hashStream();
     for (int count = 1; count < ids.length; count++) {
-      hash.putString(columns.get(count - 1).toString());
+      hash.putString(changes.get(count - 1).toString());
       ids[count] = (hash.getAsInt() & ID_HASH_MASK) | count;
     }
     return ids;

@@ -13,10 +13,12 @@ import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ChangeCursor} over one {@link ChangeBlock} frame at a time. The images point into the
@@ -41,6 +43,10 @@ public final class BlockCursor implements ChangeCursor {
   private final ColumnPosition[] positions;
   private final RowReader row;
   private final RowReader before;
+
+  /** Null unless a column of the block has another type than in {@link #schema}. */
+  private @Nullable ColumnConverter converter;
+
   private byte[] array = decoded.getArray();
   private List<OffsetRange> ranges = List.of();
   private int columnCount;
@@ -73,6 +79,13 @@ public final class BlockCursor implements ChangeCursor {
   /** Decompresses {@code frame}, and positions the cursor before its first change. */
   @CanIgnoreReturnValue
   public BlockCursor wrap(byte[] frame) {
+    return wrap(frame, schema);
+  }
+
+  /** Like {@link #wrap(byte[])}, for a frame of {@code frameSchema} or of an earlier version. */
+  @CanIgnoreReturnValue
+  public BlockCursor wrap(byte[] frame, Schema frameSchema) {
+    converter = null;
     changeCount = 0;
     var input = new ByteReader(frame);
     ranges = ChangeBlock.readRanges(input);
@@ -86,7 +99,7 @@ public final class BlockCursor implements ChangeCursor {
     timestampsOffset = decodeExactly(input, (int) count * Long.BYTES);
     distancesOffset = decodeExactly(input, (int) count * Long.BYTES);
     for (columnCount = 0; input.hasRemaining(); columnCount++) {
-      decodeColumn(input, (int) count);
+      decodeColumn(input, frameSchema, (int) count);
     }
     rewind(decoded.getArray(), (int) count);
     return this;
@@ -100,6 +113,7 @@ public final class BlockCursor implements ChangeCursor {
     timestampsOffset = count;
     distancesOffset = timestampsOffset + count * Long.BYTES;
     columnCount = 0;
+    converter = null;
     for (DecodedBlock.Column column : block.getColumns()) {
       ColumnPosition position = positions[columnCount++];
       position.column = column.index();
@@ -108,6 +122,7 @@ public final class BlockCursor implements ChangeCursor {
       position.cellsEnd = column.oldCellsOffset();
       position.oldCellOffset = column.oldCellsOffset();
       position.oldCellsEnd = column.endOffset();
+      convertColumn(position, block.getSchema().getType(column.index()), count, block.getBuffer());
     }
     rewind(block.getBuffer().getArray(), count);
     return this;
@@ -128,6 +143,9 @@ public final class BlockCursor implements ChangeCursor {
     checkState(changeIndex < 0, "the block is already being read by row");
     for (int i = 0; i < columnCount; i++) {
       if (positions[i].column == column) {
+        if (converter != null) {
+          converter.checkColumn(column);
+        }
         values.locateValues(array, schema.getWidth(column), changeCount, positions[i]);
         return;
       }
@@ -202,6 +220,9 @@ public final class BlockCursor implements ChangeCursor {
   public RowReader getBefore() {
     ChangeType type = getType();
     checkState(type != ChangeType.INSERT, "an insert has no before-image");
+    if (converter != null) {
+      converter.checkChange(changeIndex);
+    }
     if (type == ChangeType.DELETE) {
       return row;
     }
@@ -217,6 +238,9 @@ public final class BlockCursor implements ChangeCursor {
   @Override
   public RowReader getAfter() {
     checkState(getType() != ChangeType.DELETE, "a delete has no after-image");
+    if (converter != null) {
+      converter.checkChange(changeIndex);
+    }
     return row;
   }
 
@@ -266,8 +290,19 @@ public final class BlockCursor implements ChangeCursor {
     throw new MalformedDataException("the cells of column " + column + " are truncated");
   }
 
-  private void decodeColumn(ByteReader input, int count) {
-    int column = input.readVarInt();
+  private void convertColumn(
+      ColumnPosition position, DataType type, int count, ByteWriter sections) {
+    if (!type.equals(schema.getType(position.column))) {
+      if (converter == null) {
+        converter = new ColumnConverter(schema);
+      }
+      converter.convertColumn(position, type, count, sections);
+    }
+  }
+
+  private void decodeColumn(ByteReader input, Schema frameSchema, int count) {
+    int reference = input.readVarInt();
+    int column = frameSchema.resolveReference(reference);
     int minColumn = columnCount == 0 ? 0 : positions[columnCount - 1].column + 1;
     if (column < minColumn || column >= positions.length) {
       throw new MalformedDataException(
@@ -280,6 +315,7 @@ public final class BlockCursor implements ChangeCursor {
     position.cellsEnd = decoded.getLength();
     position.oldCellOffset = decodeSection(input);
     position.oldCellsEnd = decoded.getLength();
+    convertColumn(position, frameSchema.getReferenceType(reference), count, decoded);
   }
 
   @CanIgnoreReturnValue

@@ -4,6 +4,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeConverter;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
@@ -39,6 +40,7 @@ public final class BlockEncoder {
   private final ColumnBuffers[] allColumns;
   private final ChangeReader change = new ChangeReader();
   private final RowReader row;
+  private final ChangeConverter converter;
   private final List<OffsetRange> ranges = new ArrayList<>();
   private final ByteWriter types = new ByteWriter();
   private final ByteWriter timestamps = new ByteWriter();
@@ -57,6 +59,7 @@ public final class BlockEncoder {
     this.compression = compression;
     this.schema = schema;
     row = new RowReader(schema);
+    converter = new ChangeConverter(schema);
     int[] slots = new int[schema.getColumnCount()];
     Arrays.fill(slots, -1);
     for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
@@ -84,6 +87,8 @@ public final class BlockEncoder {
     ColumnBuffers[] columns =
         Arrays.stream(allColumns)
             .filter(buffers -> projection.get(buffers.column()))
+            .filter(
+                buffers -> schema.hasColumn(buffers.column()) || schema.isDropped(buffers.column()))
             .toArray(ColumnBuffers[]::new);
     int maxChangeCount =
         Math.min(
@@ -93,7 +98,7 @@ public final class BlockEncoder {
     int byteCount = 0;
     for (ChangeBatch batch : batches) {
       long startOffset = batch.baseOffset();
-      for (change.wrap(batch); change.next(); ) {
+      for (change.wrap(converter.convertBatch(batch)); change.next(); ) {
         if (types.getLength() == 0) {
           // Nearly all states are 0, so only the others are written.
           for (ColumnBuffers buffers : columns) {
@@ -214,7 +219,7 @@ public final class BlockEncoder {
     byte[] header = takeOutput();
     byte[] @Nullable [] encodedColumns = new byte[allColumns.length][];
     for (ColumnBuffers buffers : columns) {
-      output.writeVarInt(buffers.column());
+      output.writeVarInt(schema.getReference(buffers.column()));
       buffers.states().truncate(changeCount);
       moveSection(buffers.states(), 1);
       moveSection(buffers.cells(), buffers.width());

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * frame   byte STREAM_CHANGES, varint rangeCount, ranges, sections: types, timestamps, distances;
  *         then columns, in ascending order, to the end of the frame
  * range   varint bucket, varlong startOffset, varint changeCount
- * column  varint index, sections: states, cells, oldCells
+ * column  varint reference, sections: states, cells, oldCells
  * </pre>
  *
  * A distance is the offset minus the previous offset. A cell belongs to the after-image or the

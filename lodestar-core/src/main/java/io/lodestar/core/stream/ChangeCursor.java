@@ -14,7 +14,7 @@ public interface ChangeCursor {
   /** Advances to the next change, or returns false after the last. */
   boolean next();
 
-  /** Returns the schema of the images. It can gain columns from one cursor to the next. */
+  /** Returns the schema of the images. It can be a later version in the next cursor. */
   Schema getSchema();
 
   Projection getProjection();

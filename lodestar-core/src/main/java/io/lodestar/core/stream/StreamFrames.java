@@ -70,7 +70,7 @@ public final class StreamFrames {
           tableId,
           tableUuid,
           readBitmap(body, Limits.MAX_BUCKET_COUNT, "buckets"),
-          readBitmap(body, Limits.MAX_COLUMN_COUNT, "columns"),
+          readBitmap(body, Limits.MAX_SCHEMA_VERSION, "columns"),
           body.readBoolean(),
           readRack(body));
     }

@@ -10,10 +10,10 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.flink.ClusterAddress;
 import io.lodestar.flink.TypeMapping;
 import io.lodestar.flink.table.ConnectorOptions;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -184,17 +184,30 @@ final class LodestarCatalog extends TableOnlyCatalog {
       }
       throw new TableNotExistException(getName(), path);
     }
-    List<Column> addedColumns = new ArrayList<>();
-    for (TableChange change : changes) {
-      if (!(change instanceof TableChange.AddColumn addition) || addition.getPosition() != null) {
-        throw newUnsupportedException("changes to a table other than appending columns");
+    List<SchemaChange> schemaChanges =
+        changes.stream().map(LodestarCatalog::toSchemaChange).toList();
+    // An invalid change must fail the statement before any is made.
+    var unused = schema.withChanges(schemaChanges);
+    schemaChanges.forEach(
+        change -> getClient().getAdmin().alterColumns(path.getObjectName(), change));
+  }
+
+  private static SchemaChange toSchemaChange(TableChange change) {
+    if (change instanceof TableChange.AddColumn addition && addition.getPosition() == null) {
+      return new SchemaChange.AddColumn(toColumn(addition.getColumn()));
+    } else if (change instanceof TableChange.DropColumn drop) {
+      return new SchemaChange.DropColumn(drop.getColumnName());
+    } else if (change instanceof TableChange.ModifyColumnName renaming) {
+      return new SchemaChange.RenameColumns(
+          Map.of(renaming.getOldColumnName(), renaming.getNewColumnName()));
+    } else if (change instanceof TableChange.ModifyPhysicalColumnType modification) {
+      Column column = toColumn(modification.getNewColumn());
+      if (column.nullable() == toColumn(modification.getOldColumn()).nullable()) {
+        return new SchemaChange.WidenColumn(column.name(), column.type());
       }
-      Column column = toColumn(addition.getColumn());
-      // An invalid column must fail the statement before any column is added.
-      schema = schema.withColumn(column);
-      addedColumns.add(column);
     }
-    addedColumns.forEach(column -> getClient().getAdmin().addColumn(path.getObjectName(), column));
+    throw newUnsupportedException(
+        "changes to a table other than appending, dropping, renaming and widening columns");
   }
 
   private Optional<Schema> findSchema(ObjectPath path) {

@@ -191,7 +191,7 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
 
   private static RowBuilder copyRow(ChangeCursor change, RowReader image) {
     var row = new RowBuilder(change.getSchema());
-    for (int column = 0; column < change.getSchema().getColumnCount(); column++) {
+    for (int column : change.getSchema().getColumnIndexes()) {
       row.set(column, image.getObject(column));
     }
     return row;

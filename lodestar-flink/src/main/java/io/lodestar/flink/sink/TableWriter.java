@@ -80,7 +80,7 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
     this.task = task;
     this.timers = timers;
     codec = connection.codec();
-    Schema schema = connection.table().getSchema();
+    Schema schema = codec.getSchema();
     keyFields =
         Arrays.stream(writtenFields)
             .filter(field -> schema.isKeyColumn(codec.getColumn(field)))

@@ -103,8 +103,10 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   public FetchedBatch fetch() {
     try {
       return fetchBatch();
-    } catch (LodestarException e) {
-      if (e.getCode() != ErrorCode.FAILED_PRECONDITION) {
+    } catch (LodestarException | ArithmeticException e) {
+      // An ArithmeticException is a value of a widened column that does not fit the job's type.
+      if (e instanceof LodestarException known
+          && known.getCode() != ErrorCode.FAILED_PRECONDITION) {
         throw e;
       }
       throw new InvalidJobStateException(
@@ -161,7 +163,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
                   List.of(),
                   ranges,
                   end.getEpochs(),
-                  end.getTerms()));
+                  end.getTerms(),
+                  codec.getSchema().getVersion()));
     }
   }
 
@@ -211,6 +214,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
                       .withStart(
                           new StreamStart.AtOffsets(
                               BucketSplit.getStreamStart(streamedSplits.values())))
+                      .withFixedSchema(codec.getSchema())
                       .withColumns(codec.getFieldNames()));
       catchUp = roundListener == null ? null : new CatchUpDetector(connection.table());
     }

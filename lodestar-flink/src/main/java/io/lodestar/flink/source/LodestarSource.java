@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lodestar.client.Table;
+import io.lodestar.client.history.TableScan;
 import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
@@ -313,7 +314,7 @@ public final class LodestarSource
     try (TableConnection connection = binding.connect()) {
       Table table = connection.table();
       UUID uuid = table.getInfo().uuid();
-      TablePosition start = resolveOffsets(table);
+      TablePosition start = resolveOffsets(table, connection.codec().getSchema());
       Map<Integer, Integer> epochs = start.getEpochs();
       return start.getOffsets().entrySet().stream()
           .map(
@@ -331,20 +332,19 @@ public final class LodestarSource
   }
 
   /** Returns each bucket's first offset to stream, which is also where its snapshot ends. */
-  private TablePosition resolveOffsets(Table table) {
+  private TablePosition resolveOffsets(Table table, Schema schema) {
+    TableScan scan =
+        table.newScan().withFixedSchema(schema).selectColumns(binding.rowType().getFieldNames());
     return switch (mode) {
       case SNAPSHOT ->
-          keys.applyTo(time == null ? table.newScan() : table.newScan().asOfTime(time))
-              .plan()
-              .getSelectedEndOffsets();
-      case EARLIEST -> resolveStart(table, StreamStart.EARLIEST);
-      case LATEST -> resolveStart(table, StreamStart.LATEST);
-      case TIMESTAMP -> resolveStart(table, new StreamStart.AtTime(requireNonNull(time)));
+          keys.applyTo(time == null ? scan : scan.asOfTime(time)).plan().getSelectedEndOffsets();
+      case EARLIEST -> resolveStart(table, schema, StreamStart.EARLIEST);
+      case LATEST -> resolveStart(table, schema, StreamStart.LATEST);
+      case TIMESTAMP -> resolveStart(table, schema, new StreamStart.AtTime(requireNonNull(time)));
     };
   }
 
-  private TablePosition resolveStart(Table table, StreamStart start) {
-    Schema schema = table.getSchema();
+  private TablePosition resolveStart(Table table, Schema schema, StreamStart start) {
     List<Integer> buckets =
         BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), keys.toFilter(schema));
     if (buckets.isEmpty()) {

@@ -49,13 +49,13 @@ public final class RowLookupFunction extends AsyncLookupFunction {
   public void open(FunctionContext context) throws Exception {
     AsyncLookupState.checkNoChangeRedistributed(context, getTableName());
     connection = binding.connect();
-    keyCodec = new RowDataCodec(connection.table().getSchema(), keyType);
+    keyCodec = new RowDataCodec(connection.codec().getSchema(), keyType);
   }
 
   @Override
   public CompletableFuture<Collection<RowData>> asyncLookup(RowData keyRow) {
     TableConnection open = requireNonNull(connection);
-    Schema schema = open.table().getSchema();
+    Schema schema = open.codec().getSchema();
     Map<String, Object> equalities = readEqualities(keyRow);
     if (equalities == null || !fitsIntoKey(schema, equalities)) {
       return CompletableFuture.completedFuture(List.of());
@@ -131,7 +131,7 @@ public final class RowLookupFunction extends AsyncLookupFunction {
 
   /** The query sees a timestamp at its declared precision. */
   private @Nullable Object getDeclaredValue(Row row, String column) {
-    Object value = row.getValue(column);
+    Object value = row.getValue(requireNonNull(keyCodec).getSchema(), column);
     return value instanceof Instant time
         ? requireNonNull(keyCodec)
             .toTimestamp(keyType.getFieldIndex(column), Timestamps.toMicros(time))
@@ -139,9 +139,13 @@ public final class RowLookupFunction extends AsyncLookupFunction {
         : value;
   }
 
-  private static Row selectKey(Map<String, Object> equalities, List<String> keyColumns) {
-    Map<String, Object> key = new HashMap<>(equalities);
-    key.keySet().retainAll(keyColumns);
+  /** Gives the key columns their current names. */
+  private Row selectKey(Map<String, Object> equalities, List<String> keyColumns) {
+    List<String> currentNames = requireNonNull(connection).table().getSchema().getPrimaryKey();
+    Map<String, Object> key = new HashMap<>();
+    for (int slot = 0; slot < keyColumns.size(); slot++) {
+      key.put(currentNames.get(slot), requireNonNull(equalities.get(keyColumns.get(slot))));
+    }
     return Row.copyOf(key);
   }
 

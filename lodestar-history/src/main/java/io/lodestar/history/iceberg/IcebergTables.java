@@ -12,6 +12,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.IcebergState;
 import io.lodestar.history.metadata.TableStore;
+import io.lodestar.parquet.FileLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -93,7 +94,7 @@ public final class IcebergTables {
     metadata.put("last-sequence-number", head.sequence());
     metadata.put(
         "last-updated-ms", snapshots.isEmpty() ? 0 : snapshots.getLast().timestampMillis());
-    metadata.put("last-column-id", spec.schema().highestFieldId());
+    metadata.put("last-column-id", FileLayout.getMaxFieldId(schema));
     metadata.put("current-schema-id", spec.schema().schemaId());
     metadata.putArray("schemas").add(parseJson(SchemaParser.toJson(spec.schema())));
     metadata.put("default-spec-id", spec.specId());

@@ -171,7 +171,8 @@ class NodeLifecycleIT {
             split.filter(),
             split.ranges(),
             Maps.transformValues(split.epochs(), _ -> 0),
-            Map.of());
+            Map.of(),
+            split.schemaVersion());
     TablePosition legacy = legacySplit.getEndOffsets();
 
     String expected = "recovered after the loss of replicas";

@@ -62,7 +62,8 @@ class ScanTailMemoryIT {
               .map(entry -> new OffsetRange(entry.getKey(), 0, entry.getValue()))
               .toList();
       var source =
-          new ClusterScanSource(ClientInternals.getContext(table), endOffsets, ScanMemory.MIN);
+          new ClusterScanSource(
+              ClientInternals.getContext(table), table.getSchema(), endOffsets, ScanMemory.MIN);
 
       long baselineBytes = measureLiveBytes();
       List<ChangeSource> tails =

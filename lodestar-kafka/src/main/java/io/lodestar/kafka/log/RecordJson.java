@@ -12,6 +12,7 @@ import io.lodestar.kafka.table.TopicName;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a change's key, followed by its value, into a reused buffer. */
@@ -31,6 +32,7 @@ final class RecordJson {
   private final JsonGenerator generator;
   private @Nullable Schema schema;
   private SerializedString[] columnNames = {};
+  private int[] columns = {};
   private int keyLength;
 
   RecordJson(TopicName topic) {
@@ -88,9 +90,10 @@ final class RecordJson {
   private void updateSchema(Schema current) {
     if (current != schema) {
       schema = current;
+      columns = current.getColumnIndexes();
       columnNames =
-          current.getColumns().stream()
-              .map(column -> new SerializedString(column.name()))
+          IntStream.range(0, current.getColumnCount())
+              .mapToObj(column -> new SerializedString(current.getColumn(column).name()))
               .toArray(SerializedString[]::new);
     }
   }
@@ -138,7 +141,7 @@ final class RecordJson {
       return;
     }
     generator.writeStartObject();
-    for (int column = 0; column < columnNames.length; column++) {
+    for (int column : columns) {
       writeField(row, column);
     }
     generator.writeEndObject();

@@ -4,6 +4,7 @@ import static io.lodestar.modeltest.generator.RandomChoices.drawChance;
 import static io.lodestar.modeltest.generator.RandomChoices.pickOne;
 import static io.lodestar.modeltest.generator.RandomChoices.pickSome;
 
+import io.lodestar.modeltest.model.Alteration;
 import io.lodestar.modeltest.model.ModelChange;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelRows;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 public final class OperationGenerator {
   private final TableShape shape;
   private final List<Map<String, Object>> keys = new ArrayList<>();
-  private final Map<Map<String, Object>, List<Map<String, Object>>> keysByBucketKey;
+  private Map<Map<String, Object>, List<Map<String, Object>>> keysByBucketKey;
 
   public OperationGenerator(Random random, ModelSchema schema, TableShape shape) {
     this.shape = shape;
@@ -151,5 +152,11 @@ public final class OperationGenerator {
         drawChance(random, 0.6)
             ? QueryGenerator.perturbOperands(random, QueryGenerator.drawFilter(random, row))
             : List.of());
+  }
+
+  /** Follows an alteration that has led to {@code schema}. */
+  public void alterKeys(Alteration alteration, ModelSchema schema) {
+    keys.replaceAll(alteration::alterRow);
+    keysByBucketKey = keys.stream().collect(Collectors.groupingBy(schema::extractBucketKey));
   }
 }

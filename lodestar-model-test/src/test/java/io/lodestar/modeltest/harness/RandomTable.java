@@ -17,8 +17,10 @@ import io.lodestar.modeltest.format.TextFormat;
 import io.lodestar.modeltest.generator.NameGenerator;
 import io.lodestar.modeltest.generator.OperationGenerator;
 import io.lodestar.modeltest.generator.QueryGenerator;
+import io.lodestar.modeltest.generator.SchemaChangeGenerator;
 import io.lodestar.modeltest.generator.SchemaGenerator;
 import io.lodestar.modeltest.generator.TableShape;
+import io.lodestar.modeltest.model.Alteration;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelSchema;
 import io.lodestar.modeltest.model.TableModel;
@@ -35,6 +37,7 @@ public record RandomTable(
     String name,
     TableModel model,
     OperationGenerator operations,
+    SchemaChangeGenerator schemaChanges,
     Map<ClientRole, Table> handles) {
 
   public static RandomTable create(ModelCluster cluster, long seed, Random random) {
@@ -48,6 +51,7 @@ public record RandomTable(
         name,
         new TableModel(schema),
         new OperationGenerator(random, schema, shape),
+        new SchemaChangeGenerator(),
         openHandles(cluster, name));
   }
 
@@ -126,7 +130,7 @@ public record RandomTable(
     // New idempotency keys would otherwise get unknown outcomes for a minute.
     runCommand(random, List.of("table", "key-horizon", copyName, "--reset"));
     return new RandomTable(
-        cluster, seed, copyName, copy, operations, openHandles(cluster, copyName));
+        cluster, seed, copyName, copy, operations, schemaChanges, openHandles(cluster, copyName));
   }
 
   /** Sets a short retention until the existing changes have expired. */
@@ -138,8 +142,23 @@ public record RandomTable(
     model.expireChangesBelow(model.getEndOffsets());
   }
 
-  public void addRandomColumn(Random random) {
-    ModelColumn column = SchemaGenerator.drawColumn(random, getColumns(), true);
+  /** Adds, drops, renames or widens columns, once or several times. */
+  public void changeSchema(Random random) {
+    do {
+      // Every third table is never altered, since such tables take shorter paths.
+      if (random.nextInt(3) == 0 || seed % 3 == 2) {
+        addRandomColumn(random);
+      } else {
+        Alteration alteration = schemaChanges.drawAlteration(random, model.getSchema());
+        AlterInterface.submitAlteration(this, random, alteration);
+        model.alterColumns(alteration);
+        operations.alterKeys(alteration, model.getSchema());
+      }
+    } while (random.nextInt(3) == 0);
+  }
+
+  private void addRandomColumn(Random random) {
+    ModelColumn column = schemaChanges.drawColumn(random, model.getSchema());
     if (random.nextBoolean()) {
       cluster
           .getClient(ClientRole.ADMIN)

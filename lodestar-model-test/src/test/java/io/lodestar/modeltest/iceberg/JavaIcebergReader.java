@@ -10,7 +10,6 @@ import io.lodestar.modeltest.model.FilterTerm.Operator;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelRows;
 import io.lodestar.modeltest.model.ModelValues;
-import io.lodestar.modeltest.model.Relation;
 import io.lodestar.modeltest.model.Selection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,10 +47,12 @@ public record JavaIcebergReader(CatalogClient catalog) {
         records.forEach(
             row ->
                 rows.add(
-                    Relation.trimBitmap(
-                        ModelRows.buildRow(
-                            selection.columns(),
-                            column -> toModelValue(row.getField(column.name()))))));
+                    relation
+                        .expected()
+                        .trimBitmap(
+                            ModelRows.buildRow(
+                                selection.columns(),
+                                column -> toModelValue(row.getField(column.name()))))));
       }
       assertSameElements(
           relation.name() + " with " + selection, relation.expected().selectRows(selection), rows);

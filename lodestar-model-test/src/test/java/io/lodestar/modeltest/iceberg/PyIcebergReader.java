@@ -10,7 +10,6 @@ import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.ByteString;
 import io.lodestar.modeltest.model.FilterTerm;
 import io.lodestar.modeltest.model.ModelColumn;
-import io.lodestar.modeltest.model.Relation;
 import io.lodestar.modeltest.model.Selection;
 import java.io.Closeable;
 import java.io.IOException;
@@ -52,7 +51,7 @@ public final class PyIcebergReader implements Closeable {
       assertSameElements(
           relation.name() + " with " + selection,
           relation.expected().selectRows(selection),
-          Lists.transform(rows, Relation::trimBitmap));
+          Lists.transform(rows, relation.expected()::trimBitmap));
     }
   }
 

@@ -2,14 +2,38 @@ package io.lodestar.modeltest.model;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The columns, keys and bucket count of a table. */
+/**
+ * The columns, keys and bucket count of a table.
+ *
+ * @param slotNames by bit of {@code _changed}, its column's name, or an empty string
+ */
 public record ModelSchema(
-    List<ModelColumn> columns, List<ModelColumn> primaryKey, int bucketKeyLength, int bucketCount) {
+    List<ModelColumn> columns,
+    List<ModelColumn> primaryKey,
+    int bucketKeyLength,
+    int bucketCount,
+    List<String> slotNames) {
+  public ModelSchema(
+      List<ModelColumn> columns,
+      List<ModelColumn> primaryKey,
+      int bucketKeyLength,
+      int bucketCount) {
+    this(
+        columns,
+        primaryKey,
+        bucketKeyLength,
+        bucketCount,
+        ModelColumn.getNames(
+            columns.stream().filter(column -> !primaryKey.contains(column)).toList()));
+  }
+
   public List<ModelColumn> getBucketKey() {
     return primaryKey.subList(0, bucketKeyLength);
   }
@@ -27,7 +51,23 @@ public record ModelSchema(
         Stream.concat(columns.stream(), Stream.of(column)).toList(),
         primaryKey,
         bucketKeyLength,
-        bucketCount);
+        bucketCount,
+        Stream.concat(slotNames.stream(), Stream.of(column.name())).toList());
+  }
+
+  ModelSchema withAlteration(Alteration alteration) {
+    List<String> newSlotNames = new ArrayList<>(slotNames);
+    for (ModelColumn column : getValueColumns()) {
+      ModelColumn altered = alteration.alterColumn(column);
+      newSlotNames.set(slotNames.indexOf(column.name()), altered == null ? "" : altered.name());
+    }
+    newSlotNames.add("");
+    return new ModelSchema(
+        columns.stream().map(alteration::alterColumn).filter(Objects::nonNull).toList(),
+        primaryKey.stream().map(alteration::alterColumn).toList(),
+        bucketKeyLength,
+        bucketCount,
+        newSlotNames);
   }
 
   public Map<String, Object> extractKey(Map<String, Object> row) {

@@ -7,10 +7,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The columns and rows that a scan or a SQL engine selects from. */
-public record Relation(List<ModelColumn> columns, List<Map<String, Object>> rows) {
+/**
+ * The columns and rows that a scan or a SQL engine selects from.
+ *
+ * @param slotNames see {@link ModelSchema}
+ */
+public record Relation(
+    List<ModelColumn> columns, List<Map<String, Object>> rows, List<String> slotNames) {
+  public Relation(List<ModelColumn> columns, List<Map<String, Object>> rows) {
+    this(columns, rows, List.of());
+  }
+
   /** The bitmap of changed columns, whose trailing zero bytes are insignificant. */
   public static final ModelColumn CHANGED = ModelColumn.of("_changed", ValueKind.BYTES);
 
@@ -59,21 +69,29 @@ public record Relation(List<ModelColumn> columns, List<Map<String, Object>> rows
         row.put("_op", change.op());
         row.put("_previous_offset", previousOffset);
         if (change.op().equals(ModelChange.UPDATE)) {
-          putOldValues(row, valueColumns, change);
+          putOldValues(row, schema.slotNames(), change);
         }
         rows.add(row);
       }
     }
-    return new Relation(columns, rows);
+    return new Relation(columns, rows, schema.slotNames());
   }
 
-  /** Returns {@code row} with its {@link #CHANGED} bitmap, if any, in the shortest form. */
-  public static Map<String, Object> trimBitmap(Map<String, Object> row) {
+  /**
+   * Returns {@code row} with its {@link #CHANGED} bitmap, if any, in the shortest form and without
+   * the unspecified bits of dropped columns.
+   */
+  public Map<String, Object> trimBitmap(Map<String, Object> row) {
     Map<String, Object> trimmed = new LinkedHashMap<>(row);
     trimmed.computeIfPresent(
         CHANGED.name(),
-        (_, bitmap) ->
-            ByteString.copyOf(BitSet.valueOf(((ByteString) bitmap).toArray()).toByteArray()));
+        (_, bitmap) -> {
+          BitSet bits = BitSet.valueOf(((ByteString) bitmap).toArray());
+          IntStream.range(0, slotNames.size())
+              .filter(slot -> slotNames.get(slot).isEmpty())
+              .forEach(bits::clear);
+          return ByteString.copyOf(bits.toByteArray());
+        });
     return trimmed;
   }
 
@@ -93,10 +111,10 @@ public record Relation(List<ModelColumn> columns, List<Map<String, Object>> rows
   }
 
   private static void putOldValues(
-      Map<String, Object> row, List<ModelColumn> valueColumns, ModelChange update) {
+      Map<String, Object> row, List<String> slotNames, ModelChange update) {
     var changed = new BitSet();
-    for (int index = 0; index < valueColumns.size(); index++) {
-      String name = valueColumns.get(index).name();
+    for (int index = 0; index < slotNames.size(); index++) {
+      String name = slotNames.get(index);
       if (!Objects.equals(update.before().get(name), update.after().get(name))) {
         changed.set(index);
         row.put("_old_" + name, update.before().get(name));

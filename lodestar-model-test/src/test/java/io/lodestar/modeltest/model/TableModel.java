@@ -35,6 +35,23 @@ public final class TableModel {
     schema = schema.withColumn(column);
   }
 
+  public void alterColumns(Alteration alteration) {
+    List<ModelChange> changes = listChangesBelow(getEndOffsets());
+    schema = schema.withAlteration(alteration);
+    logs.forEach(List::clear);
+    lastChanges.clear();
+    for (ModelChange change : changes) {
+      appendChange(
+          new ModelChange(
+              change.bucket(),
+              change.offset(),
+              change.timestamp(),
+              change.op(),
+              alteration.alterRow(change.before()),
+              alteration.alterRow(change.after())));
+    }
+  }
+
   /** Returns the change that wrote the current row of {@code key}, or null if there is no row. */
   public ModelChange findCurrent(Map<String, Object> key) {
     ModelChange last = lastChanges.get(schema.extractKey(key));

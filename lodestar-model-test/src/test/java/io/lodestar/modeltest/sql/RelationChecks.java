@@ -64,7 +64,7 @@ public final class RelationChecks {
     assertSameElements(
         query,
         relation.selectRows(selection),
-        Lists.transform(engine.runQuery(query, selection.columns()), Relation::trimBitmap));
+        Lists.transform(engine.runQuery(query, selection.columns()), relation::trimBitmap));
   }
 
   /** Checks the aggregates that an engine may answer from statistics, of one column. */

@@ -36,8 +36,8 @@ public final class RandomWriter {
       for (int round = 0;
           round < ROUND_COUNT || table.model().getEndOffsets().equals(initialOffsets);
           round++) {
-        if (drawChance(random, 0.1)) {
-          table.addRandomColumn(random);
+        if (drawChance(random, 0.25)) {
+          table.changeSchema(random);
         }
         follower.verifyNewChanges(writeRound(table, random));
       }

@@ -5,7 +5,6 @@ import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /** A copy of a row's cells. Unlike a decoded row, it takes only one bit for a null. */
 final class EncodedRow {
@@ -33,6 +32,6 @@ final class EncodedRow {
     for (int column = 0, position = 0; column < schema.getColumnCount(); column++) {
       position = row.setCell(column, position, nullColumns.get(column));
     }
-    return new Projection(row, IntStream.range(0, schema.getColumnCount()).toArray());
+    return new Projection(row, schema.getColumnIndexes());
   }
 }

@@ -41,6 +41,7 @@ public final class TableApi {
   private final TableCache tables;
   private final TableCache lowPriorityTables;
   private final ListingLimiter listings = new ListingLimiter();
+  private final JsonExchanges exchanges;
   private final RowRoutes rows;
   private final WriteRoutes writes;
   private final ReaderRoutes readers;
@@ -49,7 +50,7 @@ public final class TableApi {
   private TableApi(
       NodeContext node, Supplier<Lodestar> client, Supplier<Lodestar> lowPriorityClient) {
     long heapBytes = node.config().getMachine().heapBytes();
-    var exchanges = new JsonExchanges(node.memory());
+    exchanges = new JsonExchanges(node.memory());
     rows = new RowRoutes(exchanges);
     writes = new WriteRoutes(exchanges);
     readers = new ReaderRoutes(node, exchanges);
@@ -141,6 +142,7 @@ public final class TableApi {
                 call.checkQueryParameters();
                 sendValue(call, describeTable(table.refreshInfo()));
               });
+      case "alter" -> alterTable(call, name);
       case "write" -> servePost(call, Permission.WRITE, name, writes::write);
       case "multi-write" -> servePost(call, Permission.WRITE, name, writes::writeMany);
       case "lookup" -> servePost(call, Permission.READ, name, rows::lookUp);
@@ -155,8 +157,17 @@ public final class TableApi {
               404,
               "unknown action '"
                   + action
-                  + "'; expected write, multi-write, lookup, multi-get, scan-bucket-key, buckets, scan, changes or readers");
+                  + "'; expected alter, write, multi-write, lookup, multi-get, scan-bucket-key, buckets, scan, changes or readers");
     }
+  }
+
+  private void alterTable(HttpCall call, String name) throws IOException {
+    call.checkMethod("POST");
+    call.checkPermission(Permission.ADMIN, name);
+    exchanges.serveBody(
+        call,
+        (body, _) ->
+            describeTable(await(AlterRequest.applyRequest(client.get().getAdmin(), name, body))));
   }
 
   private void routeReaderRequest(HttpCall call, String name, String readerName)

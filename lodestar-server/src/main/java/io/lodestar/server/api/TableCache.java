@@ -8,6 +8,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.TableInfo;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -54,12 +55,10 @@ final class TableCache {
     };
   }
 
-  /** Returns a cached handle, if the node's metadata has the same table under that name. */
+  /** Returns a cached handle, if the node's metadata has the same table and no later schema. */
   @Nullable Table findOpenTable(String name) {
     Table cached = tables.get(name);
-    return cached != null
-            && getContext(cached).getFailure() == null
-            && metadata.get().findTable(cached.getInfo().id()) != null
+    return cached != null && getContext(cached).getFailure() == null && isCurrent(cached.getInfo())
         ? cached
         : null;
   }
@@ -67,6 +66,11 @@ final class TableCache {
   private Table openTable(String name) {
     Table cached = findOpenTable(name);
     return cached != null ? cached : reopenTable(name);
+  }
+
+  private boolean isCurrent(TableInfo cached) {
+    var known = metadata.get().findTable(cached.id());
+    return known != null && known.info().schema().getVersion() <= cached.schema().getVersion();
   }
 
   /** Returns the other table that now has the name of {@code table}, or throws {@code failure}. */

@@ -10,7 +10,6 @@ import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Table;
 import io.lodestar.client.WriteCallback;
-import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.WriteStatus;
@@ -44,13 +43,12 @@ final class WriteRoutes {
         call,
         name,
         (table, body, _) -> {
-          byte[] write =
-              table.applyWithSchema(
-                  schema ->
-                      new JsonRequestParser(schema)
-                          .parseOperation(body, 0, body.length)
-                          .toByteArray());
-          return await(submitWrites(call, table, List.of(write), key, Optional.empty()).getFirst());
+          ParsedWrites writes =
+              ParsedWrites.parse(
+                  table,
+                  key.isPresent(),
+                  parser -> List.of(parser.parseOperation(body, 0, body.length).toByteArray()));
+          return await(submitWrites(call, table, writes, key, Optional.empty()).getFirst());
         });
   }
 
@@ -61,17 +59,18 @@ final class WriteRoutes {
         name,
         (table, body, _) -> {
           // All are parsed first, so that an error status still means that nothing was written.
-          List<byte[]> writes =
-              table.applyWithSchema(
-                  schema -> new JsonRequestParser(schema).parseOperations(body, MAX_WRITE_COUNT));
-          if (key.isPresent()) {
-            checkDistinctRows(table.getSchema(), writes);
+          ParsedWrites writes =
+              ParsedWrites.parse(
+                  table, key.isPresent(), parser -> parser.parseOperations(body, MAX_WRITE_COUNT));
+          if (key.isPresent() && !writes.hasProbes()) {
+            checkDistinctRows(writes.getSchema(), writes.getWrites());
           }
           List<CompletableFuture<Object>> results =
               submitWrites(
                   call, table, writes, key, key.map(KeyIdentity::formatLegacyFirstElementKey));
-          if (key.isPresent()
-              && KeyIdentity.parseCreationMillis(key.get()) == KeyIdentity.UNTIMED) {
+          if (writes.hasProbes()
+              || (key.isPresent()
+                  && KeyIdentity.parseCreationMillis(key.get()) == KeyIdentity.UNTIMED)) {
             throwIfAllFailed(results, ErrorCode.INVALID_ARGUMENT);
           }
           return Map.of(
@@ -91,9 +90,10 @@ final class WriteRoutes {
   private static List<CompletableFuture<Object>> submitWrites(
       HttpCall call,
       Table table,
-      List<byte[]> writes,
+      ParsedWrites parsed,
       Optional<String> key,
       Optional<String> legacyFirstKey) {
+    List<byte[]> writes = parsed.getWrites();
     RequestBuffer buffer = table.newRequestBuffer();
     List<CompletableFuture<Object>> results = new ArrayList<>();
     var timing = new ServerTiming();
@@ -101,6 +101,7 @@ final class WriteRoutes {
       int index = results.size();
       var response = new WriteResponse(new CompletableFuture<>());
       WriteCallback callback = index == writes.size() - 1 ? timing.traceWrite(response) : response;
+      parsed.setNextEncoder(buffer, index);
       if (key.isPresent()) {
         String elementKey = KeyIdentity.formatElementKey(key.get(), index);
         buffer.addForwardedWrite(
@@ -118,6 +119,7 @@ final class WriteRoutes {
         && !results.isEmpty()
         && isRefusedAsUntimed(results.getFirst())) {
       var response = new WriteResponse(new CompletableFuture<>());
+      parsed.setNextEncoder(buffer, 0);
       buffer.addForwardedWrite(
           writes.getFirst(),
           call.getCaller().name(),
@@ -175,7 +177,9 @@ final class WriteRoutes {
       while (operation.next()) {
         Integer earlier =
             indexesByKey.put(
-                ByteBuffer.wrap(write, operation.getKeyOffset(), operation.getKeyLength()), index);
+                ByteBuffer.wrap(
+                    operation.getArray(), operation.getKeyOffset(), operation.getKeyLength()),
+                index);
         checkArgument(
             earlier == null || earlier == index,
             "writes[%s] and writes[%s] have the same primary key, but writes with an Idempotency-Key are unordered; put them into one batch",

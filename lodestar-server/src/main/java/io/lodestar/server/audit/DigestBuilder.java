@@ -6,6 +6,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.ChangelogReader;
@@ -47,6 +48,10 @@ final class DigestBuilder {
     this.sample = sample;
     row = new RowReader(schema);
     cellSums = new long[sample.countCells()];
+  }
+
+  Schema getSchema() {
+    return schema;
   }
 
   void addRows(RowBatch batch) {
@@ -134,7 +139,7 @@ final class DigestBuilder {
       int column = schema.getValueColumn(slot);
       if (!row.isNull(column)) {
         canonicalRow.writeVarInt(slot);
-        row.copyCell(column, canonicalRow);
+        hashCell(column);
       }
     }
     long rowHash = Schema.hashKey(canonicalRow.getArray(), 0, canonicalRow.getLength());
@@ -144,6 +149,28 @@ final class DigestBuilder {
     if (sample.listsRows()) {
       listRow(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), version, rowHash, count);
     }
+  }
+
+  /**
+   * Hashes a value with the column's first type if it fits, so that no widening alters a digest.
+   */
+  private void hashCell(int column) {
+    if (schema.getReference(column) == column) {
+      row.copyCell(column, canonicalRow);
+      return;
+    }
+    for (Schema.Widening widening : schema.getWidenings()) {
+      if (widening.column() == column
+          && Cells.convert(
+              schema.getType(column),
+              row.getArray(column),
+              row.getCellOffset(column),
+              widening.oldType(),
+              canonicalRow)) {
+        return;
+      }
+    }
+    row.copyCell(column, canonicalRow);
   }
 
   private void listRow(byte[] key, long version, long rowHash, int count) {

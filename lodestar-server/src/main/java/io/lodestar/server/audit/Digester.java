@@ -88,7 +88,11 @@ final class Digester {
     int bucket = changelog.getBucket();
     return readHistory(
             builder,
-            () -> history.reader().openChanges(table, bucket, startOffset, endOffset),
+            () ->
+                history
+                    .reader()
+                    .openChanges(table, bucket, startOffset, endOffset)
+                    .limitSchemaVersion(table.schema().getVersion()),
             changes -> builder.applyChanges(changes, HISTORY_BATCH_ROW_COUNT))
         .thenApply(_ -> builder.build());
   }
@@ -153,7 +157,7 @@ final class Digester {
       digests.put(endOffset, builder.build());
       offset = endOffset;
     }
-    builder.applyChanges(batch.slice(offset, Long.MAX_VALUE));
+    builder.applyChanges(batch.slice(offset, endOffsets.last()));
   }
 
   private DigestBuilder createBuilder() {
@@ -176,7 +180,7 @@ final class Digester {
         new VersionRange(changelog.getBucket(), builder.getNextVersion(), endOffset, endOffset);
     return readHistory(
             builder,
-            () -> index.openRows(table.schema(), range),
+            () -> index.openRows(builder.getSchema(), range),
             rows -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT))
         .exceptionallyCompose(
             failure ->

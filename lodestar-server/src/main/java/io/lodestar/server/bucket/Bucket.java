@@ -10,6 +10,7 @@ import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Snapshot;
 import io.lodestar.server.bucket.epoch.Epoch;
@@ -226,16 +227,24 @@ public final class Bucket implements StateMachine {
     } else if (historyRefusal != null) {
       responder.refuseBatch(batch, Refusal.NOT_READY, 0, historyRefusal);
     } else if (!isReady()
-        || Schema.extractColumnCount(batch.schemaId()) > table.schema().getColumnCount()) {
+        || Schema.extractVersion(batch.schemaId()) > table.schema().getColumnCount()) {
       responder.refuseBatch(
           batch,
           Refusal.NOT_READY,
           0,
           isReady()
-              ? "the leader does not have the added column yet"
+              ? "the leader does not have the schema change yet"
               : "the leader's index is catching up");
     } else if (!table.schema().hasPrefix(batch.schemaId())) {
       responder.refuseBatch(batch, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
+    } else if (table.schema().isAlteredAfter(Schema.extractVersion(batch.schemaId()))) {
+      // The client may have to encode its writes again, since a name can mean another column now.
+      int version = Schema.extractVersion(batch.schemaId());
+      responder.refuseBatch(
+          batch,
+          Refusal.SCHEMA_OUTDATED,
+          version,
+          SchemaChange.formatList(table.schema().listChanges(version)));
     } else {
       leader.submit(responder, batch);
     }
@@ -697,7 +706,7 @@ public final class Bucket implements StateMachine {
   }
 
   private void adoptLoggedSchema() {
-    TableInfo widened = state.widenTable(table);
+    TableInfo widened = state.getSchemaLog().updateTable(table);
     if (widened.schema().getColumnCount() > table.schema().getColumnCount()) {
       updateTable(widened);
     }

@@ -4,6 +4,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.server.bucket.epoch.Epoch;
 import io.lodestar.server.clock.ClusterClock;
@@ -26,6 +27,11 @@ final class BucketChangelog implements Changelog {
   @Override
   public TableInfo getTable() {
     return bucket.getTable();
+  }
+
+  @Override
+  public Schema getLoggedSchema() {
+    return bucket.getState().getSchemaLog().getLoggedSchema(bucket.getTable());
   }
 
   @Override

@@ -12,7 +12,6 @@ import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.trace.RequestStage;
 import io.lodestar.core.trace.RequestTrace;
@@ -79,7 +78,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   private Evaluator.Target target;
   private Evaluator evaluator;
   private final int initialColumnCount;
-  private int loggedColumnCount;
+  private int loggedSchemaVersion;
   private int entryWriteCount;
   private long ineffectiveWriteCount;
   private boolean isDropped;
@@ -112,7 +111,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     target = new Evaluator.Target(overlay, loader, entry);
     evaluator = workspace.getEvaluator(table.schema());
     initialColumnCount = table.initialColumnCount();
-    loggedColumnCount = initialColumnCount + state.getColumns().size();
+    loggedSchemaVersion = state.getSchemaLog().getVersion(table);
     expiry = new ExpiryScheduler(context, state, sessions, keys, entry, proposer);
     if (state.getTransactions().hasUnfinishedAttempts()
         || state.getTransactions().hasIncompleteAttempts()) {
@@ -120,7 +119,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     }
   }
 
-  /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
+  /** Uses a later schema from now on. It enters the log before the first write that uses it. */
   void setSchema(Schema schema) {
     evaluator = workspace.getEvaluator(schema);
     if (adapter != null) {
@@ -342,10 +341,9 @@ final class BucketLeader implements Proposer.RequestBatchListener {
 
   /** Fills one entry, and returns whether it ended only because it is full. */
   private boolean evaluateQueue(List<PendingRequestBatch> evaluatedBatches) {
-    if (evaluator.getSchema().getColumnCount() > loggedColumnCount) {
-      List<Column> columns = evaluator.getSchema().getColumns();
-      entry.addSchema(columns.subList(initialColumnCount, columns.size()));
-      loggedColumnCount = evaluator.getSchema().getColumnCount();
+    if (evaluator.getSchema().getVersion() > loggedSchemaVersion) {
+      entry.addSchema(evaluator.getSchema().listChanges(initialColumnCount));
+      loggedSchemaVersion = evaluator.getSchema().getVersion();
     }
     boolean hasMoreParts = adapter != null && adapter.getTransactions().fillEntry();
     entryWriteCount = 0;

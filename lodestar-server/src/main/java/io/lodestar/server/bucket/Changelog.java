@@ -4,6 +4,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.epoch.Epoch;
 import io.lodestar.server.clock.ClusterClock;
 import java.util.List;
@@ -27,6 +28,12 @@ public interface Changelog {
 
   /** Returns the table, with a schema that decodes every change up to {@link #getEndOffset}. */
   TableInfo getTable();
+
+  /**
+   * Returns the table's schema without the widenings that the log lacks. Rows in an index must not
+   * have later ones, because a peer that copies them may not know those.
+   */
+  Schema getLoggedSchema();
 
   int getBucket();
 

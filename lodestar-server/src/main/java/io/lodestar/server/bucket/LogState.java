@@ -9,8 +9,6 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
-import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.schema.Column;
 import io.lodestar.server.bucket.epoch.Epoch;
 import io.lodestar.server.bucket.epoch.EpochState;
 import io.lodestar.server.bucket.idempotency.IdempotencyTable;
@@ -37,7 +35,7 @@ final class LogState {
   private static final int MIN_FORMAT_VERSION = 2;
 
   private final IdempotencyTable keys;
-  private final AddedColumns columns = new AddedColumns();
+  private final SchemaLog schema = new SchemaLog();
   private final EpochState epochs = new EpochState();
   private final SessionTable sessions;
   private final DropState drop = new DropState();
@@ -69,7 +67,7 @@ final class LogState {
     this.position = position;
     keys = new IdempotencyTable(keyBlocks);
     sessions = new SessionTable(keys.getLegacyReader());
-    modules = List.of(keys, columns, epochs, sessions, drop, times, writers, transactions);
+    modules = List.of(keys, schema, epochs, sessions, drop, times, writers, transactions);
     for (BucketStateModule module : modules) {
       for (int kind : module.getRecordKinds()) {
         checkState(modulesByRecordKind[kind] == null, "record kind %s has two modules", kind);
@@ -82,14 +80,8 @@ final class LogState {
     return position;
   }
 
-  /** Returns the columns that the log has added to the table's initial ones. */
-  List<Column> getColumns() {
-    return columns.getColumns();
-  }
-
-  /** Returns {@code table} with the logged columns that it lacks. */
-  TableInfo widenTable(TableInfo table) {
-    return columns.widenTable(table);
+  SchemaLog getSchemaLog() {
+    return schema;
   }
 
   Epoch getEpoch() {

@@ -6,10 +6,8 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
-import java.util.List;
 import java.util.UUID;
 
 /**
@@ -31,11 +29,7 @@ final class ColumnRecovery {
       if (changes.hasRecordedChange(subject)
           && changes.findConflict(subject, stored.version() - 1).isPresent()) {
         Schema schema = table.info().schema();
-        List<Column> columns = schema.getColumns().subList(0, schema.getColumnCount() - 1);
-        editor.updateTable(
-            table
-                .info()
-                .withSchema(new Schema(columns, schema.getPrimaryKey(), schema.getBucketKey())));
+        editor.updateTable(table.info().withSchema(schema.getPrefix(schema.getVersion() - 1)));
       }
     }
     return editor.build();

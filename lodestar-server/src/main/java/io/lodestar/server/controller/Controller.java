@@ -90,7 +90,7 @@ public final class Controller {
                 .tables()
                 .dropTable(request, node.controlLoop().getCurrentTimeMicros())
                 .thenCompose(current.dropper()::awaitFences));
-    registerRpc(AdminRpcs.ADD_COLUMN, this::addColumn);
+    registerRpc(AdminRpcs.ALTER_COLUMNS, this::alterColumns);
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
     registerRpc(
         AdminRpcs.SET_TABLE_OPTIONS, (current, request) -> current.tables().setOptions(request));
@@ -137,12 +137,13 @@ public final class Controller {
         .thenApply(_ -> buildStatus(current));
   }
 
-  private CompletableFuture<TableInfo> addColumn(Leader current, AdminRpcs.AddColumn request) {
+  private CompletableFuture<TableInfo> alterColumns(
+      Leader current, AdminRpcs.AlterColumns request) {
     // A repetition of a completed request gets its original result.
     if (state.findRequest(request.requestId()).isEmpty()) {
       ColumnRecovery.checkComplete(current.leadership(), state, request.tableUuid());
     }
-    return current.tables().addColumn(request);
+    return current.tables().alterColumns(request);
   }
 
   private CompletableFuture<TableInfo> restoreColumns(Leader current, TableInfo stored) {

@@ -5,7 +5,9 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import java.util.Collection;
 import java.util.stream.Stream;
 
@@ -31,8 +33,14 @@ final class MetadataLimits {
   /** Returns an estimate that also bounds the length of the definition's JSON. */
   static long estimateHeapBytes(TableInfo table) {
     Schema schema = table.schema();
-    return schema.getColumns().stream()
-            .mapToLong(column -> HEAP_BYTES_PER_COLUMN + column.name().length())
+    return schema.listChanges(0).stream()
+            .mapToLong(
+                change ->
+                    HEAP_BYTES_PER_COLUMN
+                        + (change instanceof SchemaChange.AddColumn(Column column)
+                                ? column.name()
+                                : change.toString())
+                            .length())
             .sum()
         + Stream.of(schema.getPrimaryKey(), schema.getBucketKey(), table.options().values())
             .flatMap(Collection::stream)

@@ -17,6 +17,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.server.placement.TablePlanner;
 import java.util.Collection;
 import java.util.List;
@@ -132,15 +133,17 @@ final class TableAdmin {
         });
   }
 
-  CompletableFuture<TableInfo> addColumn(AdminRpcs.AddColumn request) {
-    checkArgument(request.column() != null, "the request has no column");
+  CompletableFuture<TableInfo> alterColumns(AdminRpcs.AlterColumns request) {
+    checkArgument(request.change() != null, "the request has no change");
     return updateTable(
         new AdminRequest(
             request.requestId(),
             ChangeVersions.getColumnsSubject(request.tableUuid()),
-            AdminRequest.ANY_VERSION),
+            request.change() instanceof SchemaChange.AddColumn
+                ? AdminRequest.ANY_VERSION
+                : request.baseVersion()),
         editor -> getLiveTable(editor, request.table(), request.tableUuid()),
-        table -> table.withSchema(table.schema().withColumn(request.column())));
+        table -> table.withSchema(table.schema().withChanges(List.of(request.change()))));
   }
 
   /** Adds the columns that history or a bucket's log holds, and that a forced recovery forgot. */

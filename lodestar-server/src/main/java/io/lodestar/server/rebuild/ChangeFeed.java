@@ -31,6 +31,7 @@ public final class ChangeFeed implements AutoCloseable {
   /** The head of the next cold read, or null for the newest. */
   private @Nullable RangeIndex index;
 
+  private final int schemaVersion;
   private long nextOffset;
   private @Nullable ChangelogReader coldReader;
   private long coldEndOffset;
@@ -45,6 +46,7 @@ public final class ChangeFeed implements AutoCloseable {
     this.changelog = changelog;
     this.history = history;
     nextOffset = startOffset;
+    schemaVersion = changelog.getLoggedSchema().getVersion();
   }
 
   /** Returns a feed of the changes that are tiered in {@code index}, which reads no hot log. */
@@ -126,7 +128,7 @@ public final class ChangeFeed implements AutoCloseable {
                         List.of(new OffsetRange(bucket, startOffset, endOffset))))
         .thenApply(
             reader -> {
-              coldReader = reader;
+              coldReader = reader.limitSchemaVersion(schemaVersion);
               coldEndOffset = endOffset;
               return reader;
             });

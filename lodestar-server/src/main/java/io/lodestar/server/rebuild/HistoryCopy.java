@@ -57,7 +57,7 @@ final class HistoryCopy {
   CompletableFuture<Plan> createPlan() {
     Changelog changelog = target.getChangelog();
     // This schema decodes everything up to the log's end, but history may be ahead of both.
-    TableInfo table = changelog.getTable();
+    TableInfo table = changelog.getTable().withSchema(changelog.getLoggedSchema());
     long logEndOffset = changelog.getEndOffset();
     int bucket = changelog.getBucket();
     LoadProgress progress = target.getLoadProgress();

@@ -10,8 +10,8 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.Bucket;
@@ -195,10 +195,12 @@ final class RequestDispatcher {
           responder.getFrame(), tag, Refusal.SCHEMA_MISMATCH, schema.getId(), "");
       return;
     }
-    int knownColumnCount = Schema.extractColumnCount(schemaId);
-    String definitions =
-        Column.formatList(schema.getColumns().subList(knownColumnCount, schema.getColumnCount()));
+    int knownVersion = Schema.extractVersion(schemaId);
     Responses.writeLookupRefusal(
-        responder.getFrame(), tag, Refusal.SCHEMA_OUTDATED, knownColumnCount, definitions);
+        responder.getFrame(),
+        tag,
+        Refusal.SCHEMA_OUTDATED,
+        knownVersion,
+        SchemaChange.formatList(schema.listChanges(knownVersion)));
   }
 }

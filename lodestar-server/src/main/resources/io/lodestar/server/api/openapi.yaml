@@ -39,6 +39,38 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/alter:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: alterTable
+      summary: Makes one change to a table's definition. Needs the admin permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              maxProperties: 1
+              additionalProperties: false
+              properties:
+                add_column: {type: string, examples: ["note STRING"]}
+                drop_column: {type: string}
+                rename_columns:
+                  description: The new names by the current ones. All change at once.
+                  type: object
+                  additionalProperties: {type: string}
+                widen_column:
+                  description: One column's name and its new type.
+                  type: object
+                  additionalProperties: {type: string, examples: [BIGINT]}
+      responses:
+        "200":
+          description: The new definition.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Table"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/write:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
     post:

@@ -123,7 +123,7 @@ class SessionOverlayTest {
                     .mapToObj("c%0127d INT"::formatted)
                     .collect(Collectors.joining(",")),
                 "c%0127d".formatted(0))
-            .getColumns());
+            .listChanges(0));
     for (int id = 1; id <= 100_000; id++) {
       WriteRequestBatch batch =
           new WriteRequestBatch(

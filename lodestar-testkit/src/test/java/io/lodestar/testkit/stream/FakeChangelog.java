@@ -208,4 +208,9 @@ final class FakeChangelog implements Changelog {
   public void advanceTimestamp(long timestampMicros, LongConsumer callback) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public Schema getLoggedSchema() {
+    return getTable().schema();
+  }
 }

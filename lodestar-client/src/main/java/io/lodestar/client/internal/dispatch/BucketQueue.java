@@ -164,6 +164,10 @@ abstract class BucketQueue {
     } else if (refusal == Refusal.UNKNOWN_BUCKET) {
       table.reportNotLeader(bucket, source.getNodeId(), NodeInfo.NO_NODE);
       table.requestRoutingRefresh();
+    } else if (refusal == Refusal.SCHEMA_OUTDATED
+        && table.getDefinition().applyChanges(detail, message)) {
+      backOff(source + ": the schema has changed", MIN_BACKOFF_NANOS);
+      return;
     } else if (refusal == Refusal.SCHEMA_MISMATCH) {
       table.getDefinition().markSchemaLost();
     }

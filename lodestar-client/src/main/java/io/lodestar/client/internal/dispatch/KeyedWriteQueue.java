@@ -143,6 +143,7 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
     while (canSend() && frames.hasWriteSpace(0, 0)) {
       boolean isRetry = canRetry();
       Entry entry = (isRetry ? retries : unsent).iterator().next();
+      entry.write.updateEncoding();
       if (!credit.canConsume(entry.getCreditCost())) {
         return;
       }

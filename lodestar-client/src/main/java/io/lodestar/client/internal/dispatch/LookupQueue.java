@@ -183,7 +183,7 @@ final class LookupQueue extends BucketQueue {
   private boolean reconcileSchema(Refusal refusal, long detail, String message) {
     if (refusal == Refusal.SCHEMA_OUTDATED) {
       leaderSchemaId = 0;
-      return table.getDefinition().addColumns(detail, message);
+      return table.getDefinition().applyChanges(detail, message);
     }
     if (refusal == Refusal.SCHEMA_MISMATCH && table.getInfo().schema().hasPrefix((int) detail)) {
       leaderSchemaId = (int) detail;

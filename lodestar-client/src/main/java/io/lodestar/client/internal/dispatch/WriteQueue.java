@@ -160,6 +160,7 @@ final class WriteQueue extends AbstractWriteQueue implements AbstractWriteQueue.
     int byteCount = 0;
     while (!confirmationDue && canSend() && frames.hasWriteSpace(count, byteCount)) {
       WriteRequest write = getWrite(sendSequence);
+      write.updateEncoding();
       if (!credit.canConsume(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())
           || !canShareDeadline(getWrite(firstSequence), write)) {
         break;

@@ -2,6 +2,7 @@ package io.lodestar.client.internal.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
@@ -13,11 +14,13 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.RepetitionProbes;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One operation, atomic batch or transaction. */
@@ -31,6 +34,12 @@ public final class WriteRequest extends Request {
 
   private final int offset;
   private byte @Nullable [] operation;
+
+  /** Differs from {@link #length}, which the client's buffer counts, once it is encoded again. */
+  private int operationLength = length;
+
+  private @Nullable Function<Schema, byte[]> encoder;
+  private int encodedSchemaVersion;
 
   /**
    * The transmissions that were not refused without effect. At 0, the write cannot have applied.
@@ -92,6 +101,36 @@ public final class WriteRequest extends Request {
     batch.retain();
   }
 
+  /** Makes the write follow its columns' names. It was encoded with {@code schema}. */
+  @CanIgnoreReturnValue
+  public WriteRequest setEncoder(Schema schema, Function<Schema, byte[]> newEncoder) {
+    encoder = newEncoder;
+    encodedSchemaVersion = schema.getVersion();
+    return this;
+  }
+
+  /**
+   * Encodes the write again if the client has learned of a schema change, after which a name can
+   * mean another column or type. The write keeps its sequence or key, so it applies at most once.
+   */
+  void updateEncoding() {
+    if (encoder == null) {
+      return;
+    }
+    Schema schema = table.getInfo().schema();
+    if (schema.getVersion() > encodedSchemaVersion && schema.isAlteredAfter(encodedSchemaVersion)) {
+      encodedSchemaVersion = schema.getVersion();
+      try {
+        byte[] encoded = encoder.apply(schema);
+        detachFromBatch();
+        operation = encoded;
+        operationLength = encoded.length;
+      } catch (IllegalArgumentException e) {
+        // The old encoding reaches a renamed column, and the leader rejects it for a dropped one.
+      }
+    }
+  }
+
   /** Appends the operation with its length. */
   void encode(ByteWriter frame) {
     if (batch != null) {
@@ -117,11 +156,12 @@ public final class WriteRequest extends Request {
     }
     batch = null;
     operation = null;
+    encoder = null;
   }
 
   /** Returns the bytes that this write adds to a request batch. */
   int getEncodedLength() {
-    return Bytes.getVarIntLength(length) + length;
+    return Bytes.getVarIntLength(operationLength) + operationLength;
   }
 
   void complete(WriteStatus status, long offset, String error) {
@@ -176,6 +216,9 @@ public final class WriteRequest extends Request {
   private static int getBucket(TableInfo info, byte[] array, int offset) {
     if (WriterCommands.isBucketCommand(array[offset])) {
       return WriterCommands.getBucket(array, offset);
+    }
+    if (RepetitionProbes.isProbe(array, offset, array.length - offset)) {
+      return Schema.getBucket(RepetitionProbes.getBucketKeyHash(array, offset), info.bucketCount());
     }
     offset += WriterCommands.getPrefixLength(array, offset, array.length - offset);
     return Schema.getBucket(

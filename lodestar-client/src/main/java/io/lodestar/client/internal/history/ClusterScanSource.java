@@ -10,6 +10,7 @@ import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.history.VersionRange;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.BaseFallback;
 import io.lodestar.parquet.BucketHistory;
 import io.lodestar.parquet.ChangeSource;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterScanSource implements ScanSource {
   private final TableContext table;
   private final ClientContext client;
+  private final Schema schema;
   private final TablePosition endOffsets;
   private final ReadAhead readAhead;
   private final RetryBackoff backoff;
@@ -40,7 +42,9 @@ public final class ClusterScanSource implements ScanSource {
   /** The verified epochs of the last plan's buckets, where {@link #endOffsets} has one. */
   private Map<Integer, Integer> epochs = Map.of();
 
-  public ClusterScanSource(TableContext table, TablePosition endOffsets, ScanMemory memory) {
+  public ClusterScanSource(
+      TableContext table, Schema schema, TablePosition endOffsets, ScanMemory memory) {
+    this.schema = schema;
     readAhead = ReadAhead.forScan(memory);
     this.table = table;
     this.endOffsets = endOffsets;
@@ -82,7 +86,8 @@ public final class ClusterScanSource implements ScanSource {
 
   @Override
   public ChangeSource openHotLog(List<OffsetRange> ranges, @Nullable BitSet columns) {
-    return new StreamChangeSource(table, ranges, endOffsets.withEpochs(epochs), columns, readAhead);
+    return new StreamChangeSource(
+        table, schema, ranges, endOffsets.withEpochs(epochs), columns, readAhead);
   }
 
   @Override

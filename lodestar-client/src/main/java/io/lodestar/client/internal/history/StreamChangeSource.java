@@ -37,11 +37,12 @@ final class StreamChangeSource implements ChangeSource {
   /** The stream verifies {@code scanEnd}, which makes the lower start offsets valid too. */
   StreamChangeSource(
       TableContext table,
+      Schema schema,
       List<OffsetRange> ranges,
       TablePosition scanEnd,
       @Nullable BitSet columns,
       ReadAhead readAhead) {
-    Schema schema = table.getInfo().schema();
+
     Function<Function<OffsetRange, Long>, TablePosition> toPosition =
         getOffset ->
             scanEnd
@@ -56,6 +57,7 @@ final class StreamChangeSource implements ChangeSource {
             .withEnd(new StreamEnd.AtOffsets(toPosition.apply(OffsetRange::endOffset)))
             // A backfill is encoded with its own columns, and yields to live readers.
             .withPreferHistory(true)
+            .withFixedSchema(schema)
             .withColumns(
                 columns == null
                     ? null

@@ -18,7 +18,6 @@ import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.json.JsonValues.Projection;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.stream.ChangeCursor;
 import java.time.Duration;
 import java.time.format.DateTimeFormatter;
@@ -140,11 +139,7 @@ public record ChangeQuery(
       ScanAdmission admission,
       ChangeFormatter formatter) {
     ScanPlan plan = new ScanQuery(null, columns, null, newBuckets).plan(table);
-    int[] indexes =
-        plan.getColumns().stream()
-            .map(Column::name)
-            .mapToInt(table.getSchema()::getColumnIndex)
-            .toArray();
+    int[] indexes = plan.getColumnIndexes();
     ScanQuery.forEachRow(
         plan,
         admission,

@@ -35,7 +35,7 @@ public record ScanQuery(
   public void run(Table table, ResultSink sink, ScanAdmission admission) {
     ScanPlan plan = plan(table);
     List<String> names = plan.getColumns().stream().map(Column::name).toList();
-    int[] indexes = names.stream().mapToInt(table.getSchema()::getColumnIndex).toArray();
+    int[] indexes = plan.getColumnIndexes();
     @Nullable Object[] values = new Object[indexes.length];
     forEachRow(
         plan,

@@ -4,15 +4,16 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.core.schema.UnknownColumnException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest definition of a table that a client has seen. It only gains columns, and becomes
- * invalid if the table is dropped or loses one. Only the event loop may change it.
+ * The newest definition of a table that a client has seen. Its schema version only rises. It
+ * becomes invalid if the table is dropped or loses a schema change. Only the event loop may change
+ * it.
  */
 public final class TableDefinition {
   private final EventLoop loop;
@@ -46,17 +47,16 @@ public final class TableDefinition {
   }
 
   /**
-   * Takes the definitions of the columns from {@code firstColumn} on, which a bucket's leader sent.
+   * Takes the schema changes after {@code version}, which a bucket's leader sent.
    *
    * @return false if they are invalid
    */
-  public boolean addColumns(long firstColumn, String definitions) {
+  public boolean applyChanges(long version, String changes) {
     Schema schema = info.schema();
     try {
-      List<Column> columns = Column.parseList(definitions);
-      for (Column column : columns.stream().skip(schema.getColumnCount() - firstColumn).toList()) {
-        schema = schema.withColumn(column);
-      }
+      List<SchemaChange> unknown =
+          SchemaChange.parseList(changes).stream().skip(schema.getVersion() - version).toList();
+      schema = unknown.isEmpty() ? schema : schema.withChanges(unknown);
     } catch (IllegalArgumentException e) {
       return false;
     }

@@ -23,13 +23,13 @@ import io.lodestar.core.stream.SelectionCursor;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reading thread's end of a {@link StreamSession}: decodes deliveries and tracks positions. */
@@ -39,11 +39,12 @@ public final class SessionStream implements ChangeStream {
   private final ClientContext client;
   private final StreamSession session;
   private final DeliveryQueue queue;
-  private final int @Nullable [] projection;
+  private final StreamPlan plan;
   private final TablePosition startOffsets;
   private final long[] positions;
   private final ChangeCursor emptyCursor;
   private BlockCursor blockCursor;
+  private int newestSchemaVersion;
   private int[] columns;
 
   /** The delivery that {@link #nextChange} has partly consumed, and its cursor. */
@@ -57,18 +58,18 @@ public final class SessionStream implements ChangeStream {
 
   private SessionStream(TableContext table, StreamPlan plan, ReadAhead readAhead) {
     client = table.getClient();
-    projection = plan.projection();
+    this.plan = plan;
     session = new StreamSession(table, plan, readAhead);
     queue = session.getQueue();
     startOffsets = plan.start();
     positions = new long[table.getInfo().bucketCount()];
     startOffsets.getOffsets().forEach((bucket, offset) -> positions[bucket] = offset);
-    Schema schema = table.getInfo().schema();
+    Schema schema = plan.schema();
+    newestSchemaVersion = schema.getVersion();
     emptyCursor = new BatchCursor(schema, List.of());
     openCursor = emptyCursor;
     blockCursor = new BlockCursor(schema, new Projection(plan.getColumnSet()));
-    columns =
-        projection != null ? projection : IntStream.range(0, schema.getColumnCount()).toArray();
+    columns = Objects.requireNonNullElseGet(plan.projection(), schema::getColumnIndexes);
   }
 
   /** Resolves the start and end offsets, and starts to prefetch changes. */
@@ -234,19 +235,28 @@ public final class SessionStream implements ChangeStream {
       borrowedDelivery = null;
     }
     Delivery delivery = queue.take(timeoutNanos);
-    if (delivery != null && delivery.schema().getColumnCount() > getSchema().getColumnCount()) {
-      blockCursor = new BlockCursor(delivery.schema(), blockCursor.getProjection());
-      if (projection == null) {
-        columns = IntStream.range(0, getSchema().getColumnCount()).toArray();
-      }
+    if (delivery != null && delivery.schema().getVersion() > newestSchemaVersion) {
+      adoptSchema(delivery.schema());
     }
     return delivery;
+  }
+
+  private void adoptSchema(Schema schema) {
+    LodestarException failure = plan.findDropFailure(schema);
+    if (failure != null) {
+      throw abortStream(failure);
+    }
+    newestSchemaVersion = schema.getVersion();
+    if (plan.options().fixedSchema() == null) {
+      blockCursor = new BlockCursor(schema, blockCursor.getProjection());
+      columns = Objects.requireNonNullElseGet(plan.projection(), schema::getColumnIndexes);
+    }
   }
 
   private ChangeCursor newCursor(Delivery delivery) {
     if (delivery instanceof Delivery.Block block) {
       try {
-        blockCursor.wrap(block.frame());
+        blockCursor.wrap(block.frame(), block.schema());
       } catch (MalformedDataException e) {
         throw abortStream(e);
       }
@@ -258,9 +268,14 @@ public final class SessionStream implements ChangeStream {
 
   /** Fails this and every later read, which would otherwise skip the undecodable changes. */
   private LodestarException abortStream(RuntimeException cause) {
-    var failure =
-        new LodestarException(
-            ErrorCode.INTERNAL, "a block of changes cannot be decoded: " + cause, cause);
+    LodestarException failure =
+        cause instanceof LodestarException known
+            ? known
+            : cause instanceof ArithmeticException
+                ? new LodestarException(
+                    ErrorCode.FAILED_PRECONDITION, String.valueOf(cause.getMessage()), cause)
+                : new LodestarException(
+                    ErrorCode.INTERNAL, "a block of changes cannot be decoded: " + cause, cause);
     close();
     queue.abort(failure);
     openDelivery = null;

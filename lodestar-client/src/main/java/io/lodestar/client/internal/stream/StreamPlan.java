@@ -13,6 +13,7 @@ import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Limits;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.UnknownColumnException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param end empty if the stream never ends
  * @param ranges one per bucket; a range that never ends has the end offset {@link Long#MAX_VALUE}
+ * @param schema the one with which the stream starts
  * @param projection column indexes, or null for all
  */
 record StreamPlan(
@@ -35,15 +37,23 @@ record StreamPlan(
     TablePosition start,
     TablePosition end,
     List<OffsetRange> ranges,
+    Schema schema,
     int @Nullable [] projection) {
   static CompletableFuture<StreamPlan> resolve(TableContext table, StreamOptions options) {
     try {
       List<Integer> buckets = selectBuckets(table.getInfo(), options);
+      Schema fixedSchema = options.fixedSchema();
+      Schema schema = fixedSchema != null ? fixedSchema : table.getInfo().schema();
+      checkArgument(
+          table.getInfo().schema().hasPrefix(schema.getId()),
+          "fixedSchema=%s is no version of the schema of table '%s'",
+          schema,
+          table.getInfo().name());
       List<String> names = options.columns();
       int[] projection =
-          names == null
-              ? null
-              : names.stream().mapToInt(table.getInfo().schema()::getColumnIndex).toArray();
+          names != null
+              ? names.stream().mapToInt(schema::getColumnIndex).toArray()
+              : fixedSchema != null ? schema.getColumnIndexes() : null;
       // The end is found second, so that it is not below a start at the latest change.
       return findStartOffsets(table, buckets, options.start(), options.prefersHistory())
           .thenCompose(
@@ -59,6 +69,7 @@ record StreamPlan(
                                               verified,
                                               ends,
                                               toRanges(buckets, verified, ends, options.end()),
+                                              schema,
                                               projection))));
     } catch (LodestarException e) {
       return CompletableFuture.failedFuture(e);
@@ -77,11 +88,32 @@ record StreamPlan(
   BitSet getColumnSet() {
     var columns = new BitSet();
     if (projection == null) {
-      columns.set(0, Limits.MAX_COLUMN_COUNT);
+      columns.set(0, Limits.MAX_SCHEMA_VERSION);
     } else {
       Arrays.stream(projection).forEach(columns::set);
     }
     return columns;
+  }
+
+  /**
+   * Returns the failure of a stream that reads a column which {@code later} has dropped, or null.
+   */
+  @Nullable LodestarException findDropFailure(Schema later) {
+    // A scan has fixed its end before the drop, so its changes still have the column's values.
+    if (projection == null
+        || (options.fixedSchema() != null && options.end() instanceof StreamEnd.AtOffsets)) {
+      return null;
+    }
+    for (int column : projection) {
+      if (later.isDropped(column)) {
+        return new LodestarException(
+            ErrorCode.FAILED_PRECONDITION,
+            "column '"
+                + schema.getColumn(column).name()
+                + "', which the stream reads, was dropped");
+      }
+    }
+    return null;
   }
 
   BitSet getBucketSet() {

@@ -20,6 +20,7 @@ import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationErrors;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaMismatchException;
 import io.lodestar.core.schema.UnknownColumnException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,10 +95,13 @@ public final class TransactionCall {
         TableInfo info = definitions.computeIfAbsent(table, TableContext::getInfo);
         elements.add(
             new EncodedTransaction.Element(info, operation.encoder().apply(info.schema())));
-      } catch (UnknownColumnException e) {
+      } catch (SchemaMismatchException e) {
         if (!refreshedTables.add(table)) {
           throw toOperationFailure(
-              elements.size(), table.getDefinition().toUnknownColumnFailure(e));
+              elements.size(),
+              e instanceof UnknownColumnException unknown
+                  ? table.getDefinition().toUnknownColumnFailure(unknown)
+                  : e);
         }
         submitAfterRefresh(table, elements.size());
         return null;

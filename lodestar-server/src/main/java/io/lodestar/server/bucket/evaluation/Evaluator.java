@@ -149,6 +149,9 @@ public final class Evaluator {
    * @param isChecked whether conditions and the limit of a row's size apply
    */
   @Nullable WriteStatus evaluateOperation(Target target, long offset, boolean isChecked) {
+    if (isChecked) {
+      operation.checkNoDroppedColumn();
+    }
     long keyHash = hashKey();
     if (!findCurrentRow(target, keyHash)) {
       return null;

@@ -7,9 +7,11 @@ import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.RowConverter;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the sized after-image of an upsert or an update, with a slot for every column, and the
@@ -26,6 +28,9 @@ final class ImageWriter {
   private final int headerLength;
   private final int[] slotsByColumn;
 
+  /** Null unless the schema has a widening. */
+  private final @Nullable RowConverter converter;
+
   // By slot, the start of the cell, and then the end of the last. A null cell is empty.
   private final int[] oldOffsets;
   private final int[] newOffsets;
@@ -37,6 +42,7 @@ final class ImageWriter {
     this.operation = operation;
     slotCount = schema.getValueColumnCount();
     headerLength = Bytes.getVarIntLength(slotCount) + Bytes.getBitmapLength(slotCount);
+    converter = schema.getWidenings().isEmpty() ? null : new RowConverter(schema);
     slotsByColumn = new int[schema.getColumnCount()];
     for (int slot = 0; slot < slotCount; slot++) {
       slotsByColumn[schema.getValueColumn(slot)] = slot;
@@ -45,7 +51,8 @@ final class ImageWriter {
     newOffsets = new int[slotCount + 1];
   }
 
-  void writeUpsert(RowImage before, ByteWriter output) {
+  void writeUpsert(RowImage stored, ByteWriter output) {
+    RowImage before = widenImage(stored);
     byte[] array = operation.getArray();
     locateCells(array, operation.getValueOffset(), newOffsets);
     int cellsLength = newOffsets[slotCount] - newOffsets[0];
@@ -61,7 +68,8 @@ final class ImageWriter {
     }
   }
 
-  void writeUpdate(RowImage before, ByteWriter output) {
+  void writeUpdate(RowImage stored, ByteWriter output) {
+    RowImage before = widenImage(stored);
     if (before.exists()) {
       locateCells(before.array, before.valueOffset, oldOffsets);
     } else {
@@ -125,6 +133,20 @@ final class ImageWriter {
   /** A schema change can enlarge a row slightly after a transaction has checked its length. */
   void setChecksLength(boolean newValue) {
     checksLength = newValue;
+  }
+
+  /** Returns {@code stored}, or a copy with the current types if it is from before a widening. */
+  private RowImage widenImage(RowImage stored) {
+    if (converter == null
+        || !stored.exists()
+        || Bytes.getVarInt(stored.array, stored.valueOffset) >= schema.getMinCurrentSlotCount()) {
+      return stored;
+    }
+    var value = new ByteWriter(stored.valueLength + 64);
+    converter.convertValue(stored.array, stored.valueOffset, slotCount, value);
+    var widened = new RowImage();
+    widened.set(stored.version, value.getArray(), 0, value.getLength());
+    return widened;
   }
 
   private void locateCells(byte[] array, int valueOffset, int[] offsets) {

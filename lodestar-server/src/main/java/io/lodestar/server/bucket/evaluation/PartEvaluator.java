@@ -54,7 +54,9 @@ public final class PartEvaluator {
     try {
       boolean hasRows = true;
       for (operation.wrap(write, 0, write.length); operation.next(); index++) {
-        // DROPPED
+        if (isChecked) {
+          operation.checkNoDroppedColumn();
+        }
         hasRows &= evaluator.loadCurrentRow(target);
       }
       if (!hasRows) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RepetitionProbes;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
@@ -85,7 +86,11 @@ public final class KeyOverlay {
     KeyResult result = search.findResult(table);
     RequestRefusal refusal =
         result == null ? checkUnknownKey(batch.sessionStamp()) : checkRepetition(batch, result);
-    if (refusal != null) {
+    String probeMessage =
+        result == null && refusal == null ? RepetitionProbes.findMessage(batch) : null;
+    if (probeMessage != null) {
+      responder.refuseBatch(batch, Refusal.INVALID, 0, probeMessage);
+    } else if (refusal != null) {
       responder.refuseBatch(batch, refusal.refusal(), refusal.detail(), refusal.message());
     } else if (result != null) {
       writeResult(responder.getFrame(), batch, result);

@@ -5,7 +5,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.protocol.WriteStatus;
-import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.SchemaChange;
 import java.util.List;
 
 /** Collects a leader's changes and records, and seals them into consecutive {@link Entries}. */
@@ -170,9 +170,9 @@ public final class EntryBuilder {
   }
 
   /** Logs the columns that follow the table's initial ones. */
-  public void addSchema(List<Column> addedColumns) {
+  public void addSchema(List<SchemaChange> changes) {
     records.writeByte(Entries.SCHEMA);
-    records.writeString(Column.formatList(addedColumns));
+    records.writeString(SchemaChange.formatList(changes));
   }
 
   /** Returns the entry and starts the next. Its timestamp is never below the previous entry's. */

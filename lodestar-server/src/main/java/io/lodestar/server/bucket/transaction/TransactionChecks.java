@@ -9,6 +9,7 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.TransactionPart;
 import io.lodestar.core.protocol.WriteRequestBatch;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.evaluation.PartEvaluator;
@@ -53,6 +54,9 @@ public final class TransactionChecks {
       } else if (bucket < 0 || bucket >= table.info().bucketCount()) {
         return refusePart(
             part, Refusal.INVALID, "table '" + table.info().name() + "' has no bucket " + bucket);
+      } else if (isOutdated(part.schemaId(), table.info().schema())) {
+        return refusePart(
+            part, Refusal.SCHEMA_OUTDATED, "table '" + table.info().name() + "' was altered");
       }
     }
     return null;
@@ -61,5 +65,10 @@ public final class TransactionChecks {
   private static RequestRefusal refusePart(TransactionPart part, Refusal refusal, String error) {
     return new RequestRefusal(
         refusal, PartEvaluator.Verdict.formatError(part.operationIndexes()[0], error));
+  }
+
+  /** Returns whether a column's name or type may have changed since {@code schemaId}. */
+  private static boolean isOutdated(int schemaId, Schema schema) {
+    return schema.hasPrefix(schemaId) && schema.isAlteredAfter(Schema.extractVersion(schemaId));
   }
 }

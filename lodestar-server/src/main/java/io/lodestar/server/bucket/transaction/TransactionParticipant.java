@@ -258,8 +258,7 @@ final class TransactionParticipant {
     Schema schema = scope.getSchema();
     if (isDropped) {
       return vetoDropped(prepare.attempt());
-    } else if (!canWrite
-        || Schema.extractColumnCount(prepare.schemaId()) > schema.getColumnCount()) {
+    } else if (!canWrite || Schema.extractVersion(prepare.schemaId()) > schema.getVersion()) {
       return new Conflict(prepare.attempt(), scope.groupId(), Conflict.STALLED);
     } else if (!schema.hasPrefix(prepare.schemaId())) {
       String error =

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class TableOperator {
   private static final Logger logger = LoggerFactory.getLogger(TableOperator.class);
   private static final Pattern CHANGE_METHODS =
-      Pattern.compile("createTable|dropTable|addColumn|setTableOptions|restoreTable");
+      Pattern.compile("createTable|dropTable|alterColumns|setTableOptions|restoreTable");
   private static final List<Kind> KINDS_WITHOUT_TABLE =
       List.of(Kind.CREATE, Kind.CREATE, Kind.RESTORE);
   private static final List<Kind> KINDS_WITH_TABLE =

@@ -10,6 +10,7 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -38,9 +39,14 @@ class ControllerSizeTest {
         IntStream.range(KEY_COLUMN_COUNT, COLUMNS.size())
             .mapToObj(
                 index ->
-                    new AdminRpcs.AddColumn(new UUID(1, index), "wide", uuid, COLUMNS.get(index)))
+                    new AdminRpcs.AlterColumns(
+                        new UUID(1, index),
+                        "wide",
+                        uuid,
+                        0,
+                        new SchemaChange.AddColumn(COLUMNS.get(index))))
             .toList();
-    requests.forEach(request -> admin.call(AdminRpcs.ADD_COLUMN, request));
+    requests.forEach(request -> admin.call(AdminRpcs.ALTER_COLUMNS, request));
 
     for (SimulatedNode node : cluster.getNodes()) {
       node.replaceDisk(new MemoryDisk());
@@ -49,11 +55,11 @@ class ControllerSizeTest {
       assertThat(node.findReplica(GroupIds.CONTROLLER).orElseThrow().getLogStart().payload().length)
           .isBetween(1, 9 << 20);
     }
-    assertThat(admin.call(AdminRpcs.ADD_COLUMN, requests.get(10)).schema().getColumnCount())
+    assertThat(admin.call(AdminRpcs.ALTER_COLUMNS, requests.get(10)).schema().getColumnCount())
         .isEqualTo(1000);
     assertThat(
             admin
-                .call(AdminRpcs.ADD_COLUMN, requests.get(requests.size() - 2))
+                .call(AdminRpcs.ALTER_COLUMNS, requests.get(requests.size() - 2))
                 .schema()
                 .getColumnCount())
         .isEqualTo(999);

@@ -17,6 +17,7 @@ import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
@@ -62,7 +63,12 @@ class ControllerTest {
     startCluster(1, 3);
     UUID uuid = admin.createTable("stock", 2).getInfo().uuid();
     var request =
-        new AdminRpcs.AddColumn(new UUID(1, 1), "stock", uuid, Column.parse("note STRING"));
+        new AdminRpcs.AlterColumns(
+            new UUID(1, 1),
+            "stock",
+            uuid,
+            0,
+            new SchemaChange.AddColumn(Column.parse("note STRING")));
     for (int change = 1;
         getLeader().findReplica(GroupIds.CONTROLLER).orElseThrow().getLogStartIndex() == 0;
         change++) {
@@ -75,7 +81,7 @@ class ControllerTest {
               Long.MAX_VALUE,
               Map.of("retention", change + "d")));
       if (change == 950) {
-        admin.call(AdminRpcs.ADD_COLUMN, request);
+        admin.call(AdminRpcs.ALTER_COLUMNS, request);
       }
     }
 
@@ -85,7 +91,7 @@ class ControllerTest {
       cluster.awaitHealthy();
     }
 
-    assertThat(admin.call(AdminRpcs.ADD_COLUMN, request).schema().getColumnCount()).isEqualTo(3);
+    assertThat(admin.call(AdminRpcs.ALTER_COLUMNS, request).schema().getColumnCount()).isEqualTo(3);
     assertThat(admin.createTable("orders", 1).getInfo().id()).isEqualTo(2);
   }
 

@@ -1,0 +1,79 @@
+package io.lodestar.server.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.lodestar.client.Admin;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.SchemaChange;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The body of {@code POST /v1/tables/NAME/alter}, which has exactly one field. */
+final class AlterRequest {
+  private static final String FIELD_NAMES =
+      "add_column, drop_column, rename_columns or widen_column";
+
+  private AlterRequest() {}
+
+  /** Parses and applies {@code body}, and returns the table's new definition. */
+  static CompletableFuture<TableInfo> applyRequest(Admin admin, String table, byte[] body) {
+    JsonNode request = parseBody(body);
+    checkArgument(
+        request.isObject() && request.size() == 1,
+        "expected an object with one field: %s",
+        FIELD_NAMES);
+    String field = request.fieldNames().next();
+    JsonNode value = request.get(field);
+    SchemaChange change =
+        switch (field) {
+          case "add_column" -> new SchemaChange.AddColumn(Column.parse(getText(field, value)));
+          case "drop_column" -> new SchemaChange.DropColumn(getText(field, value));
+          case "rename_columns" -> new SchemaChange.RenameColumns(getTexts(field, value));
+          case "widen_column" -> {
+            Map<String, String> types = getTexts(field, value);
+            checkArgument(
+                types.size() == 1, "widen_column has %s columns; expected one", types.size());
+            Map.Entry<String, String> only = types.entrySet().iterator().next();
+            yield new SchemaChange.WidenColumn(only.getKey(), DataType.parse(only.getValue()));
+          }
+          default ->
+              throw new IllegalArgumentException(
+                  "unknown field '" + field + "'; expected " + FIELD_NAMES);
+        };
+    return admin.alterColumnsAsync(table, change);
+  }
+
+  private static JsonNode parseBody(byte[] body) {
+    try {
+      return JsonMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build()
+          .readTree(body);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("invalid JSON: " + e.getMessage(), e);
+    }
+  }
+
+  private static String getText(String field, JsonNode value) {
+    checkArgument(value.isTextual(), "'%s' must be a string", field);
+    return value.textValue();
+  }
+
+  private static Map<String, String> getTexts(String field, JsonNode value) {
+    checkArgument(value.isObject(), "'%s' must be an object", field);
+    Map<String, String> texts = new TreeMap<>();
+    value
+        .properties()
+        .forEach(entry -> texts.put(entry.getKey(), getText(entry.getKey(), entry.getValue())));
+    return texts;
+  }
+}
