@@ -138,6 +138,7 @@ public final class RaftReplicaHost implements ReplicaHost {
             slices,
             options.sealIntervalNanos(),
             this::getRoundTripNanos,
+            () -> index == null ? 0 : index.getWriteReadCount(),
             this::requestFlush,
             this::scheduleFlush);
     flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);

@@ -31,6 +31,7 @@ final class RoundRunner {
   private final EventLoop loop;
   private final SealPacer pacer;
   private final LongSupplier roundTripNanos;
+  private final LongSupplier totalReadCount;
   private final Runnable requestFlush;
   private final Consumer<HostedReplica> release;
   private final SliceScheduler.Task task;
@@ -42,11 +43,13 @@ final class RoundRunner {
   private int remainingCount;
 
   private int visitCount;
+  private long readCountAtRoundStart;
   private long roundStartNanos;
   private long holdStartNanos;
   private boolean sealing;
 
   /**
+   * @param totalReadCount the disk reads that writes have requested
    * @param requestFlush asks for a call of {@link #startIfDue}
    * @param release sends and syncs the entries of a replica
    */
@@ -55,10 +58,12 @@ final class RoundRunner {
       SliceScheduler slices,
       long intervalNanos,
       LongSupplier roundTripNanos,
+      LongSupplier totalReadCount,
       Runnable requestFlush,
       Consumer<HostedReplica> release) {
     this.loop = loop;
     this.roundTripNanos = roundTripNanos;
+    this.totalReadCount = totalReadCount;
     this.requestFlush = requestFlush;
     this.release = release;
     pacer = new SealPacer(loop, intervalNanos, requestFlush);
@@ -95,7 +100,9 @@ final class RoundRunner {
   void startIfDue() {
     if (isDue()) {
       remainingCount = waiting.size();
-      pacer.recordRound(remainingCount, roundTripNanos.getAsLong());
+      long readCount = totalReadCount.getAsLong() - readCountAtRoundStart;
+      readCountAtRoundStart += readCount;
+      pacer.recordRound(remainingCount, readCount, roundTripNanos.getAsLong());
       roundStartNanos = loop.getNanoTime();
       holdStartNanos = roundStartNanos;
       task.runSlice();

@@ -14,6 +14,12 @@ final class SealPacer {
   /** For writes that keep arriving. Those of one waiting client come at once, and gain nothing. */
   private static final long STEADY_DELAY_PER_GROUP_NANOS = 250_000;
 
+  /** A disk read costs a third as much in a large batch. See journal/large-index.md. */
+  private static final long DELAY_PER_READ_NANOS = 200_000;
+
+  /** A write that needs a read waits for two rounds. */
+  private static final long MAX_READ_DELAY_NANOS = 3_000_000;
+
   private static final long STEADY_ARRIVAL_NANOS = 1_000_000;
   private static final long MAX_DELAY_NANOS = 20_000_000;
 
@@ -65,15 +71,18 @@ final class SealPacer {
   /**
    * Starts the pause after a round. A long round trip makes it longer, since it costs less in
    * proportion.
+   *
+   * @param readCount the disk reads that writes have requested since the previous round
    */
-  void recordRound(int groupCount, long roundTripNanos) {
+  void recordRound(int groupCount, long readCount, long roundTripNanos) {
     long limitNanos = Math.min(Math.max(loadedDelayNanos, 2 * roundTripNanos), MAX_DELAY_NANOS);
     long groupDelayNanos =
         lastRequestNanos - firstRequestNanos > STEADY_ARRIVAL_NANOS
             ? STEADY_DELAY_PER_GROUP_NANOS
             : MIN_DELAY_PER_GROUP_NANOS;
     long delayNanos = (groupCount - 1) * Math.max(groupDelayNanos, roundTripNanos / 4);
+    long readDelayNanos = Math.min((readCount - 1) * DELAY_PER_READ_NANOS, MAX_READ_DELAY_NANOS);
     hasRequest = false;
-    dueNanos = loop.getNanoTime() + Math.min(delayNanos, limitNanos);
+    dueNanos = loop.getNanoTime() + Math.min(Math.max(delayNanos, readDelayNanos), limitNanos);
   }
 }

@@ -15,20 +15,12 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class AsyncReadQueue {
-  /**
-   * The depth rises once this many reads wait for each one in progress, as they do on a device with
-   * high latency.
-   */
-  private static final int BACKLOG_RATIO = 6;
-
   private final EventLoop loop;
   private final IndexEngine engine;
-  private final int initialDepth;
   private final int maxDepth;
   private final Runnable onDiskUse;
   private final Consumer<ReadQueue.Request> blockingReads;
   private final WaitingReads waiting = new WaitingReads(ArrayDeque::new);
-  private int waitingCount;
   private final ArrayDeque<ReadQueue.Request> decided = new ArrayDeque<>();
 
   /** Opened for the first read that bypasses the page cache. */
@@ -41,12 +33,10 @@ final class AsyncReadQueue {
   AsyncReadQueue(
       EventLoop loop,
       IndexEngine engine,
-      int initialDepth,
       int maxDepth,
       Runnable onDiskUse,
       Consumer<ReadQueue.Request> blockingReads) {
     this.engine = engine;
-    this.initialDepth = initialDepth;
     this.maxDepth = Math.min(maxDepth, AsyncReader.MAX_READ_COUNT);
     this.onDiskUse = onDiskUse;
     this.blockingReads = blockingReads;
@@ -64,7 +54,6 @@ final class AsyncReadQueue {
       return false;
     }
     waiting.addAll(requests);
-    waitingCount += requests.size();
     advanceReads();
     return true;
   }
@@ -81,17 +70,19 @@ final class AsyncReadQueue {
     }
   }
 
-  /** Refills the device's queue first, so that it works while the callbacks run. */
+  /**
+   * Refills the device's queue first, so that it works while the callbacks run. A submission costs
+   * as much as several reads, so it waits until half of the queue is free.
+   */
   private void advanceReads() {
     if (reader == null || isClosed) {
       return;
     }
-    int depth = Math.clamp(waitingCount / BACKLOG_RATIO, initialDepth, maxDepth);
     // If the kernel refuses all reads, no completion follows that would start the others.
     do {
+      int depth = reader.getPendingCount() <= maxDepth / 2 ? maxDepth : 0;
       while (reader.getPendingCount() < depth && !waiting.isEmpty()) {
         ReadQueue.Request request = requireNonNull(waiting.poll());
-        waitingCount--;
         if (request.skipIfExpired()) {
           decided.add(request);
         } else {

@@ -221,6 +221,11 @@ final class CachedShardIndex implements ShardIndex {
   }
 
   @Override
+  public long getWriteReadCount() {
+    return writeReads.getSubmittedCount();
+  }
+
+  @Override
   public void whenNotFull(Runnable callback) {
     notFullCallbacks.add(callback);
     if (notFullCallbacks.size() == 1) {

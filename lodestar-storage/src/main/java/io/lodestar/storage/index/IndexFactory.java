@@ -23,11 +23,6 @@ public final class IndexFactory {
    */
   private static final int MAX_WRITE_READ_DEPTH = 32;
 
-  /**
-   * Writes have a longer latency limit, so their reads wait here instead of ahead of a lookup's.
-   */
-  private static final int INITIAL_WRITE_READ_DEPTH = 16;
-
   private static final int SCAN_THREAD_COUNT = 4;
 
   private final Environment environment;
@@ -73,7 +68,6 @@ public final class IndexFactory {
               memory.openReadGate(),
               lookupExecutor,
               MAX_LOOKUP_DEPTH,
-              MAX_LOOKUP_DEPTH,
               () -> scheduler.recordForegroundRequest(IoClass.LOOKUP_READ)),
           new ReadQueue(
               loop,
@@ -81,7 +75,6 @@ public final class IndexFactory {
               memory.openReadGate(),
               writeReadExecutor,
               MAX_WRITE_READ_DEPTH,
-              INITIAL_WRITE_READ_DEPTH,
               () -> scheduler.recordForegroundRequest(IoClass.WRITE_READ)),
           scanExecutor,
           scheduler);

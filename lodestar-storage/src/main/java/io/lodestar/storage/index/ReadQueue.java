@@ -75,12 +75,12 @@ final class ReadQueue {
   /** The reads of the current burst, which the workers cannot see yet. Confined to the loop. */
   private final List<Request> burst = new ArrayList<>();
 
+  private long submittedCount;
   private volatile boolean isClosed;
 
   /**
-   * At most {@code maxDepth} reads are in progress at once. The loop starts {@code initialDepth},
-   * and more while many are waiting. {@code onDiskUse} reports the reads that bypass {@code
-   * executor}.
+   * At most {@code maxDepth} reads are in progress at once. {@code onDiskUse} reports the reads
+   * that bypass {@code executor}.
    */
   ReadQueue(
       EventLoop loop,
@@ -88,7 +88,6 @@ final class ReadQueue {
       MemoryGate largeReads,
       Executor executor,
       int maxDepth,
-      int initialDepth,
       Runnable onDiskUse) {
     this.loop = loop;
     this.engine = engine;
@@ -97,15 +96,15 @@ final class ReadQueue {
     maxWorkerCount = maxDepth;
     asyncReads =
         new AsyncReadQueue(
-            loop,
-            engine,
-            initialDepth,
-            maxDepth,
-            onDiskUse,
-            request -> publishReads(List.of(request)));
+            loop, engine, maxDepth, onDiskUse, request -> publishReads(List.of(request)));
+  }
+
+  long getSubmittedCount() {
+    return submittedCount;
   }
 
   void submitRead(Request request) {
+    submittedCount++;
     RowLookup lookup = request.getLookup();
     // The block and the copy of its row are in memory together.
     long byteCount = 2L * lookup.getPartition().getLargeBlockLength(lookup.getSortKey());

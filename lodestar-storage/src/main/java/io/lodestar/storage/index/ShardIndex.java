@@ -42,6 +42,9 @@ public interface ShardIndex {
    */
   long getStallNanos();
 
+  /** Returns how many disk reads writes have requested since the start. */
+  long getWriteReadCount();
+
   /** Runs {@code callback} once, as soon as {@link #isFull} is false. */
   void whenNotFull(Runnable callback);
 

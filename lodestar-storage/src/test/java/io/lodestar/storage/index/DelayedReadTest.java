@@ -109,7 +109,6 @@ final class DelayedReadTest {
             memory.openReadGate(),
             readEnvironment.newBlockingExecutor("read", 1),
             /* maxDepth= */ 16,
-            /* initialDepth= */ 16,
             () -> {});
     Executor executor = environment.newBlockingExecutor("scan", 1);
     return new CachedShardIndex(environment, engine, memory, reads, reads, executor, scheduler);

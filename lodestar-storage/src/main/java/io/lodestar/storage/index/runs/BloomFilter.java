@@ -66,9 +66,10 @@ final class BloomFilter {
     words[getWordIndex(hash)] |= getMask(hash);
   }
 
-  boolean mayContainHash(long hash) {
-    long mask = getMask(hash);
-    return (words[getWordIndex(hash)] & mask) == mask;
+  /** Returns 1 if the hash may have been added, and otherwise 0, without a branch. */
+  long probeHash(long hash) {
+    long missingBits = getMask(hash) & ~words[getWordIndex(hash)];
+    return ~(missingBits | -missingBits) >>> (Long.SIZE - 1);
   }
 
   private int getWordIndex(long hash) {

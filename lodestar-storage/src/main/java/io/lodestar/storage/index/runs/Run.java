@@ -136,13 +136,16 @@ final class Run {
     return min <= maxSortKey && minSortKey <= max && minSortKey <= maxSortKey;
   }
 
-  /** The bounds let a load in sort key order prove every key absent without a filter. */
-  boolean mayContain(long sortKey, long filterHash) {
+  /**
+   * Returns 0 if no row has the sort key, and otherwise 1. The bounds let a load in sort key order
+   * prove every key absent without a filter.
+   */
+  long probeFilter(long sortKey, long filterHash) {
     if (sortKey < minSortKey || sortKey > maxSortKey) {
-      return false;
+      return 0;
     }
     BloomFilter current = filter;
-    return current == null || current.mayContainHash(filterHash);
+    return current == null ? 1 : current.probeHash(filterHash);
   }
 
   int getFilterFoldCount() {

@@ -70,15 +70,15 @@ final class RunPartition implements IndexEngine.Partition {
     long filterHash = BloomFilter.hashSortKey(sortKey);
     List<Run> currentRuns = runs;
     // Most keys that miss the cache are in the oldest run.
-    if (!currentRuns.isEmpty() && currentRuns.getLast().mayContain(sortKey, filterHash)) {
+    if (!currentRuns.isEmpty() && currentRuns.getLast().probeFilter(sortKey, filterHash) != 0) {
       return true;
     }
-    boolean mayContain = false;
+    long matches = 0;
     // No early exit: without a branch on each probe, their cache misses overlap.
     for (int i = 0; i < currentRuns.size() - 1; i++) {
-      mayContain |= currentRuns.get(i).mayContain(sortKey, filterHash);
+      matches |= currentRuns.get(i).probeFilter(sortKey, filterHash);
     }
-    return mayContain;
+    return matches != 0;
   }
 
   @Override

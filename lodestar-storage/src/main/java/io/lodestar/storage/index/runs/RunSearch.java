@@ -35,6 +35,9 @@ final class RunSearch {
   private List<Run> runs;
   private int nextRunIndex;
 
+  /** For the 64 runs of {@link #nextRunIndex}'s group, whether each may have the key. */
+  private long candidateMask;
+
   /** The run that the search has retained. */
   private @Nullable Run run;
 
@@ -144,8 +147,11 @@ final class RunSearch {
       if (nextRunIndex > 0 && runs.get(nextRunIndex - 1).hidesOlderRuns(sortKey)) {
         return false;
       }
-      Run candidate = runs.get(nextRunIndex++);
-      if (!candidate.mayContain(sortKey, filterHash)) {
+      if (nextRunIndex % Long.SIZE == 0) {
+        probeFilters();
+      }
+      Run candidate = runs.get(nextRunIndex);
+      if ((candidateMask >>> nextRunIndex++ & 1) == 0) {
         continue;
       }
       if (!candidate.tryRetain()) {
@@ -163,6 +169,15 @@ final class RunSearch {
       return true;
     }
     return false;
+  }
+
+  /** Without a branch on each probe, their cache misses overlap. */
+  private void probeFilters() {
+    long mask = 0;
+    for (int i = nextRunIndex; i < Math.min(runs.size(), nextRunIndex + Long.SIZE); i++) {
+      mask |= runs.get(i).probeFilter(sortKey, filterHash) << i;
+    }
+    candidateMask = mask;
   }
 
   private void findBlocks(BlockPage runPage) {
