@@ -61,8 +61,7 @@ final class ReadSteps implements AutoCloseable {
   /** Starts Flink and the Iceberg readers, and adds their steps. */
   void startEngines(ModelCluster cluster, boolean usesPython) throws Exception {
     var catalog = engines.register(new CatalogClient(cluster));
-    generalSteps.add(
-        new TableStep("Iceberg Java", 1, new JavaIcebergReader(catalog)::checkTables));
+    generalSteps.add(new TableStep("Iceberg Java", 1, new JavaIcebergReader(catalog)::checkTables));
     if (usesPython) {
       generalSteps.add(
           new TableStep(
