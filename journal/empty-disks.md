@@ -40,7 +40,7 @@ nobody to ask and could not campaign.
 |---|---|
 | Take the configuration from the placement | Unsafe. The placement may be stale, and the lost nodes may have moved the group. That caused a second leader once. |
 | The controller creates the group again | Safe, but needs reports of empty replicas in heartbeats and a new field in stored metadata. Not built. |
-| **A survivor starts a new log, given proof that no log exists** | Chosen (`LogReplacement`). |
+| **A survivor starts a new log, given proof that no log exists** | Chosen at first (`LogReplacement`). An operator's [plan](declared-loss.md) has replaced it. |
 
 The proof has three parts:
 

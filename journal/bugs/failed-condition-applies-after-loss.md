@@ -1,6 +1,6 @@
 # A write whose condition failed is in the table after a declared loss
 
-Status: open.
+Status: reclassified as inherent; the plan of a declared loss lists the write.
 
 An independent tester (a model) who checked recorded requests against the promises found it. An isolated leader logs a conditional write. The client retries it on the new leader, where the condition fails.
 That majority is declared lost, and the survivor's log, with the write, becomes the table.
@@ -16,4 +16,6 @@ Delaying the answer until all replicas have the failed attempt would close it, b
 
 After a lost majority, check the rows of conditional writes from the time of the fault.
 
-`IdempotencyScenarioTest.writeWhoseConditionFailedIsAbsentAfterLossOfMajority` is expected to fail. The reproduction was not run again.
+## Outcome
+
+The write still takes effect, but the plan lists its offset and key before the operator confirms it; see [declared loss](../declared-loss.md). `LostMajorityScenarioTest.planListsTheWriteWhoseConditionFailedOnTheLostMajority` tests it.

@@ -1,6 +1,6 @@
 # A bucket stays down if no survivor has a log and one has lost its disk
 
-Status: open if the wiped node starts, or restarts, after the declaration.
+Status: fixed.
 
 - **Found by** a developer (a model) who worked on [empty disks](../empty-disks.md).
 - **Symptom:** One replica never had a log, one is wiped, and the third is declared lost. The controller recovers, but the bucket has no leader a minute later.
@@ -12,5 +12,8 @@ Status: open if the wiped node starts, or restarts, after the declaration.
   - A node that only starts without its volume would give up the untiered writes on that volume. They were acknowledged, and not only the lost node held them. Today the bucket waits, and keeps them if the volume returns.
   - It takes any reported end of history for current, and the placement's voter count for that of the lost log, whose sole voter may have served without an epoch.
   - Buckets with an earlier epoch would still wait.
-- **Tests:** `NewTableScenarioTest.survivorsWithoutLogStartNewLogAlthoughOneIsWiped` failed before the fix. `survivorThatIsWipedAfterTheDeclarationStartsNewLog` is expected to fail.
 - **Cost:** None.
+
+## Outcome
+
+The status advises to repeat the command, whose plan resets the bucket from history; see [declared loss](../declared-loss.md). `NewTableScenarioTest.survivorThatIsWipedAfterTheDeclarationStartsNewLog` tests it.

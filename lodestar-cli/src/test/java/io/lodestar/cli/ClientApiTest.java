@@ -25,6 +25,7 @@ class ClientApiTest {
           "io.lodestar.core.admin.ClusterStatus",
           "io.lodestar.core.admin.DroppedTable",
           "io.lodestar.core.admin.IncompleteRestore",
+          "io.lodestar.core.admin.LossPlan",
           "io.lodestar.core.admin.RestorableTable",
           "io.lodestar.core.bytes.ByteWriter",
           "io.lodestar.core.change.ChangeBatch",

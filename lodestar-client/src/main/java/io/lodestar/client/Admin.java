@@ -9,6 +9,8 @@ import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.admin.IncompleteRestore;
+import io.lodestar.core.admin.LossPlan;
+import io.lodestar.core.admin.LossRpcs;
 import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.RetentionOption;
@@ -345,9 +347,29 @@ public final class Admin {
         .thenApply(DiskRpcs.Confirmation::wasUnproven);
   }
 
-  /** Declares that a node and its disk will never return. Writes that only it held are lost. */
+  /**
+   * Declares that a node and its disk will never return. Writes that only it held are lost. Use
+   * {@link #planLoss} to see them first.
+   */
   public void removeLostNode(int nodeId) {
     applyChange(AdminRpcs.REMOVE_NODE, unused -> new AdminRpcs.RemoveNode(nodeId, true));
+  }
+
+  /** Returns what the declaration that {@code nodeIds} are lost would give up. Changes nothing. */
+  public LossPlan planLoss(List<Integer> nodeIds) {
+    return context.await(() -> context.call(LossRpcs.PLAN_LOSS, new LossRpcs.PlanLoss(nodeIds)));
+  }
+
+  /**
+   * Declares the nodes of {@code plan} lost, unless a new plan would decide otherwise.
+   *
+   * @return the number of buckets whose reset did not complete in time, and needs another plan
+   */
+  public int applyLossPlan(LossPlan plan) {
+    var request = new LossRpcs.ApplyPlan(plan.nodeIds(), plan.id());
+    return context
+        .awaitMutation(() -> context.callMutation(LossRpcs.APPLY_PLAN, unused -> request))
+        .pendingResetCount();
   }
 
   /** Like a single call, the result fails with a {@link LodestarException} that is not wrapped. */

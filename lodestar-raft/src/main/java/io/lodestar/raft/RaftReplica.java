@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.metadata.NodeInfo;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -118,9 +119,7 @@ public final class RaftReplica {
 
   /**
    * Reports that some hosts of the group are lost, and that {@code nodeIds} are all the others.
-   * Other members no longer count toward a reduced quorum. If no survivor ever had a log, one
-   * starts a new log in a new epoch; after {@link #clearKnownDataLoss}, the placement must
-   * therefore be at least as new as this process.
+   * Other members no longer count toward a reduced quorum.
    *
    * @return true if the replica has something to do as a result
    */
@@ -144,6 +143,32 @@ public final class RaftReplica {
     if (state.unproven) {
       state.advanceCommitIndex(state.appliedIndex);
       recovery.confirmDisk();
+    }
+  }
+
+  public RaftLogSummary summarizeLog() {
+    return new RaftLogSummary(
+        state.getLogEnd().term(),
+        state.log.getLastIndex(),
+        state.dataLost,
+        state.leaderId != NodeInfo.NO_NODE,
+        getCommittedConfiguration(),
+        getLatestConfiguration());
+  }
+
+  /**
+   * Starts an empty log in a new epoch, with this replica as its only voter. The caller has found
+   * that no surviving host of the placement with {@code placementVersion} has a log. It does
+   * nothing if this replica has another placement, knows of no lost node or can be elected.
+   */
+  public void startNewLog(long placementVersion) {
+    if (state.placement.version() == placementVersion
+        && !state.membership.getSurvivors().isEmpty()
+        && !state.context.getLostNodes().isEmpty()
+        && !getLatestConfiguration().isMember(state.selfId)) {
+      roles.stepDown();
+      follower.forgetMatch();
+      recovery.startNewLog();
     }
   }
 

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
   private final ReplicaState state;
-  private final LogReplacement replacement;
   private final IncarnationCheck check;
   private final Map<Integer, RecoveryResponse> answers = new TreeMap<>();
   private final Set<Integer> contactedNodes = new TreeSet<>();
@@ -54,7 +53,6 @@ final class Recovery {
 
   Recovery(ReplicaState state) {
     this.state = state;
-    replacement = new LogReplacement(state);
     check = new IncarnationCheck(state);
     if (state.membership.hasLostMember(state.commitIndex)) {
       // An earlier process may have completed such a round.
@@ -169,6 +167,18 @@ final class Recovery {
     restart();
   }
 
+  /** Makes this replica the only voter of an empty log, whose term and epoch exceed the lost. */
+  void startNewLog() {
+    int number = EpochNumbers.chooseForNewLog(state.context.getLostNodes().size());
+    state.term = Math.max(state.term, number);
+    state.replaceLog(
+        new Configuration(
+            0, 0, List.of(state.selfId), List.of(), state.placement.version(), number));
+    check.cancel();
+    startIncarnation();
+    clearMark();
+  }
+
   private void startIncarnation() {
     needsIncarnation = false;
     startedIncarnation = state.getOwnIncarnation() + 1;
@@ -201,13 +211,6 @@ final class Recovery {
         roundOpen = false;
         bound = findBestLogEnd(listMembers());
         clearMarkIfCaughtUp();
-      } else if (roundOpen && listMembers().isEmpty() && replacement.isDue(answers)) {
-        replacement.startLog();
-        bound = TermAndIndex.EMPTY;
-        clearMarkIfCaughtUp();
-      } else if (roundOpen && listMembers().isEmpty() && replacement.isOwnLossDeclared(answers)) {
-        state.dataLost = false;
-        state.saveHardState();
       } else if (roundOpen) {
         // A node that has answered may since have learned that an awaited one was removed.
         sendRequests();
@@ -222,7 +225,6 @@ final class Recovery {
   }
 
   void onRequest(int nodeId, RecoveryRequest request) {
-    replacement.onRecoveryRequest(nodeId);
     state.mergeIncarnations(Incarnations.of(nodeId, request.incarnation()));
     state.sendAfterSync(nodeId, createAnswer(request.nonce()));
   }
@@ -257,7 +259,6 @@ final class Recovery {
     }
     Set<Integer> requestedNodes = listKnownNodes();
     answers.put(nodeId, response);
-    replacement.onRecoveryResponse(nodeId, response);
     for (int knownNodeId : listKnownNodes()) {
       if (!requestedNodes.contains(knownNodeId)) {
         sendRequest(knownNodeId);
@@ -480,9 +481,6 @@ final class Recovery {
     nodeIds.addAll(state.placement.voters());
     nodeIds.addAll(state.membership.getSurvivors());
     nodeIds.addAll(contactedNodes);
-    if (listMembers().isEmpty()) {
-      nodeIds.addAll(replacement.getRequesters());
-    }
     return nodeIds;
   }
 

@@ -270,11 +270,11 @@ final class ReplicaState {
     syncNeeded = true;
   }
 
-  /** Makes the log that of a new replica, without a configuration. */
-  void discardLog() {
+  /** Makes the log an empty one that starts with {@code configuration}. */
+  void replaceLog(Configuration configuration) {
     unproven = false;
     limitDurableIndex(0);
-    reset(LogStart.createInitial(Configuration.UNKNOWN));
+    reset(LogStart.createInitial(configuration));
   }
 
   void requireSnapshot() {

@@ -199,7 +199,7 @@ final class Roles {
   }
 
   private void discardLog() {
-    state.discardLog();
+    state.replaceLog(Configuration.UNKNOWN);
     follower.forgetMatch();
     recovery.restart();
   }

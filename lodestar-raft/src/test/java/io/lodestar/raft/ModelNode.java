@@ -4,9 +4,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,8 +24,6 @@ final class ModelNode implements RaftContext {
   boolean applies = true;
 
   /** If false, the disk stalls once the recovering mark has been cleared in memory. */
-  final Map<Integer, Long> recoveryNonces = new TreeMap<>();
-
   boolean syncsClearedMark = true;
 
   /** What the next start finds on disk. */
@@ -139,9 +135,6 @@ final class ModelNode implements RaftContext {
 
   @Override
   public void send(int nodeId, Message message) {
-    if (message instanceof Message.RecoveryRequest request) {
-      recoveryNonces.put(nodeId, request.nonce());
-    }
     var out = new ByteWriter();
     MessageCodec.writeMessage(out, message);
     Message decoded = MessageCodec.readMessage(new ByteReader(out.toByteArray()));

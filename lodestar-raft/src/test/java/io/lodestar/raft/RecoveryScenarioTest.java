@@ -2,6 +2,7 @@ package io.lodestar.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -44,14 +45,12 @@ class RecoveryScenarioTest extends RaftScenario {
   }
 
   @Test
-  void lowestSurvivorStartsNewLogOnceAllHaveAnswered() {
-    List<ModelNode> survivors = restartEmptyAfterLoss();
-    survivors.forEach(node -> node.raft.clearKnownDataLoss());
-    cluster.isolate(third.id);
+  void survivorsWithoutLogStartOneOnlyOnRequest() {
+    restartEmptyAfterLoss().forEach(node -> node.raft.clearKnownDataLoss());
     cluster.runTicks(50);
     assertThat(cluster.findLeader()).isNull();
 
-    cluster.heal();
+    second.raft.startNewLog(cluster.placement.version());
     cluster.runTicks(50);
 
     assertThat(cluster.findLeader()).isSameAs(second);
@@ -60,25 +59,27 @@ class RecoveryScenarioTest extends RaftScenario {
     assertThat(third.raft.getCommittedConfiguration().epoch()).isGreaterThan(1000);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void noNewLogIsStartedIfSurvivorMayHaveHadOne(int intactId) {
+  @Test
+  void repeatedRequestKeepsTheNewLog() {
     restartEmptyAfterLoss();
-    cluster.getNode(intactId).raft.clearKnownDataLoss();
+    second.raft.startNewLog(cluster.placement.version());
     cluster.runTicks(50);
+    long index = cluster.propose(second);
+    cluster.runTicks(4);
 
-    assertThat(cluster.findLeader()).isNull();
+    second.raft.startNewLog(cluster.placement.version());
+
+    assertThat(second.raft.getAppliedIndex()).isEqualTo(index);
   }
 
   @Test
-  void survivorWithOutdatedPlacementStartsNoSecondLog() {
-    List<ModelNode> survivors = restartEmptyAfterLoss();
-    survivors.forEach(node -> node.raft.clearKnownDataLoss());
-    third.raft.setSurvivors(List.of(third.id));
+  void requestForAnotherPlacementStartsNoLog() {
+    restartEmptyAfterLoss();
+
+    third.raft.startNewLog(cluster.placement.version() + 1);
     cluster.runTicks(50);
 
-    assertThat(cluster.findLeader()).isSameAs(second);
-    assertThat(third.raft.getLeaderId()).isEqualTo(second.id);
+    assertThat(cluster.findLeader()).isNull();
   }
 
   @Test
@@ -322,70 +323,8 @@ class RecoveryScenarioTest extends RaftScenario {
     assertThat(cluster.findLeader()).isSameAs(third);
   }
 
-  /** The second is a new replica of a move that is then cancelled. It deletes its replica. */
-  @Test
-  void requestFromBeforeAnyLossDoesNotBlockTheReplacementOfLog() {
-    ModelNode fourth = startMoveToEmptyReplicas();
-    cluster.runTicks(20);
-    second.crash();
-    setPlacement(new Placement(3, List.of(1, 3, 4), false));
-
-    fourth.setLostNodes(Set.of(first.id, third.id));
-    fourth.raft.setSurvivors(List.of(fourth.id));
-    cluster.runTicks(80);
-
-    assertThat(cluster.findLeader()).isSameAs(fourth);
-  }
-
-  @Test
-  void requesterThatDeletedItsReplicaDoesNotBlockTheReplacementOfLog() {
-    ModelNode fourth = startMoveToEmptyReplicas();
-    fourth.setLostNodes(Set.of(first.id));
-    cluster.runTicks(20);
-    second.crash();
-    setPlacement(new Placement(3, List.of(1, 3, 4), false));
-    fourth.setLostNodes(Set.of(first.id, third.id));
-    fourth.raft.setSurvivors(List.of(fourth.id));
-    cluster.runTicks(80);
-    assertThat(cluster.findLeader()).isNull();
-
-    fourth.raft.receive(
-        second.id,
-        new Message.RecoveryResponse(
-            0,
-            fourth.recoveryNonces.getOrDefault(second.id, 0L),
-            TermAndIndex.EMPTY,
-            false,
-            Configuration.UNKNOWN,
-            Configuration.UNKNOWN,
-            List.of(first.id, third.id),
-            /* recreatedVersion= */ 0,
-            Incarnations.NONE,
-            /* knowsIncarnations= */ false,
-            /* mayBeBackup= */ false));
-    cluster.runTicks(80);
-
-    assertThat(cluster.findLeader()).isSameAs(fourth);
-  }
-
-  /** Starts only the second and the fourth node, with no log, and returns the fourth. */
-  private ModelNode startMoveToEmptyReplicas() {
-    ModelNode fourth = cluster.getNode(4);
-    cluster.nodes.forEach(ModelNode::crash);
-    cluster.allowLossOfCommittedEntries();
-    cluster.placement = new Placement(2, List.of(1, 2, 4), false);
-    for (ModelNode node : List.of(second, fourth)) {
-      node.image =
-          new MemoryLog.Image(
-              new HardState(0, HardState.NO_VOTE, true, false, false, 0),
-              MemoryLog.Image.EMPTY.start(),
-              List.of());
-      cluster.restart(node);
-    }
-    return fourth;
-  }
-
   /** Loses the first node, and restarts the second and third with no log. */
+  @CanIgnoreReturnValue
   private List<ModelNode> restartEmptyAfterLoss() {
     cluster.allowLossOfCommittedEntries();
     cluster.nodes.forEach(ModelNode::crash);

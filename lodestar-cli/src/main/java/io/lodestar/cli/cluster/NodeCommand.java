@@ -1,5 +1,7 @@
 package io.lodestar.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.CommandException;
 import io.lodestar.cli.ExitCodes;
@@ -9,13 +11,16 @@ import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.metadata.NodeInfo;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -124,27 +129,54 @@ public final class NodeCommand {
       name = "remove",
       description = "Drains a node and removes it from the cluster. Its process exits.")
   int removeNode(
-      @Parameters(paramLabel = "ID") int nodeId,
+      @Parameters(paramLabel = "ID", arity = "1..*", description = "Several only with --lost.")
+          List<Integer> nodeIds,
       @Option(
               names = "--lost",
               description =
-                  "Declares that the node and its disk will never return, so that no bucket waits for it. Writes that no other node holds are lost. If another node has only rebooted, use confirm-disk first.")
+                  "Declares that the nodes and their disks will never return, so that no bucket waits for them. If writes can be lost, it only prints a plan. If another node has only rebooted, use confirm-disk first.")
           boolean lost,
+      @Option(
+              names = "--confirm",
+              paramLabel = "PLAN",
+              description = "Applies the plan that --lost has printed, unless it has changed.")
+          @Nullable String planId,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOptions output)
       throws InterruptedException {
+    checkArgument(lost || planId == null, "--confirm needs --lost");
+    checkArgument(lost || nodeIds.size() == 1, "only --lost takes several nodes, not %s", nodeIds);
     try (Lodestar client = clientOptions.connect()) {
       Admin admin = client.getAdmin();
       if (lost) {
-        admin.removeLostNode(nodeId);
+        declareLost(admin, admin.planLoss(nodeIds), planId, output);
       } else {
+        int nodeId = nodeIds.getFirst();
         admin.drainNode(nodeId);
         waitUntilDrained(admin::getClusterStatus, nodeId, output.getStreams().err());
         admin.removeNode(nodeId);
       }
     }
-    output.getStreams().err().println("Removed node " + nodeId + ".");
+    nodeIds.forEach(nodeId -> output.getStreams().err().println("Removed node " + nodeId + "."));
     return ExitCodes.SUCCESS;
+  }
+
+  private static void declareLost(
+      Admin admin, LossPlan plan, @Nullable String confirmedId, OutputOptions output) {
+    LossPlanPrinter.printPlan(plan, output);
+    if (plan.needsConfirmation() && !plan.id().equals(confirmedId)) {
+      throw new CommandException(
+          "%snothing was changed. Save this plan, and add --confirm %s to apply it"
+              .formatted(
+                  confirmedId == null ? "" : "the plan is no longer " + confirmedId + ", so ",
+                  plan.id()));
+    }
+    int pendingCount = admin.applyLossPlan(plan);
+    if (pendingCount > 0) {
+      throw new CommandException(
+          "the nodes are declared lost, but %d buckets are not reset yet; repeat the command once the controller has a leader and all other nodes run"
+              .formatted(pendingCount));
+    }
   }
 
   static void waitUntilDrained(Supplier<ClusterStatus> statuses, int nodeId, PrintStream progress)

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
+import io.lodestar.cli.CliRun;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanReader;
@@ -129,8 +130,18 @@ class NodeLifecycleIT {
       cluster.waitForStatus(
           "the status names the command",
           status -> status.warnings().toString().contains("node remove 2 --lost"));
-      cluster.client.getAdmin().removeLostNode(1);
-      cluster.client.getAdmin().removeLostNode(2);
+      CliRun plan = cluster.runCommand("node", "remove", "1", "2", "--lost").expectExitCode(1);
+      assertThat(plan.getField("action")).hasSize(6).containsOnly("continue");
+      assertThat(
+              cluster
+                  .runCommand("node", "remove", "1", "2", "--lost", "--confirm=other")
+                  .expectExitCode(1)
+                  .err())
+          .contains("nothing was changed");
+      String planId = plan.err().replaceFirst("(?s).*--confirm (\\w+).*", "$1");
+      cluster
+          .runCommand("node", "remove", "1", "2", "--lost", "--confirm=" + planId)
+          .expectExitCode(0);
 
       assertRows(table, 2);
       writeRows(table, 3);

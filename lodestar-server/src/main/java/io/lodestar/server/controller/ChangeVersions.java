@@ -54,9 +54,19 @@ final class ChangeVersions {
     return new Snapshot(floorVersion, versions);
   }
 
+  /** Assumes that every subject may have changed at {@code version}, and keeps what is known. */
+  void raiseFloor(long version) {
+    floorVersion = Math.max(floorVersion, version);
+  }
+
   /** Returns whether {@code subject} is known to have changed since the last forced recovery. */
   boolean hasRecordedChange(String subject) {
-    return versions.containsKey(subject);
+    return hasRecordedChange(subject, floorVersion);
+  }
+
+  /** Returns whether {@code subject} is known to have changed after {@code baseVersion}. */
+  boolean hasRecordedChange(String subject, long baseVersion) {
+    return versions.getOrDefault(subject, baseVersion) > baseVersion;
   }
 
   /** Returns whether the last recorded change of {@code subject} created {@code version}. */
@@ -76,14 +86,14 @@ final class ChangeVersions {
    * baseVersion}.
    */
   Optional<RpcException> findConflict(@Nullable String subject, long baseVersion) {
-    if (subject == null || versions.getOrDefault(subject, floorVersion) <= baseVersion) {
+    if (subject == null
+        || Math.max(versions.getOrDefault(subject, 0L), floorVersion) <= baseVersion) {
       return Optional.empty();
     }
     return Optional.of(
         new RpcException(
             RpcError.FAILED_PRECONDITION,
             "another call %s changed %s since this call began at metadata version %d"
-                .formatted(
-                    versions.containsKey(subject) ? "has" : "may have", subject, baseVersion)));
+                .formatted(hasRecordedChange(subject) ? "has" : "may have", subject, baseVersion)));
   }
 }

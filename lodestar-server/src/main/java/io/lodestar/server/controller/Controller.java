@@ -76,6 +76,8 @@ public final class Controller {
     registerRpc(ControllerRpcs.JOIN, (current, request) -> current.nodes().joinNode(request));
     registerRpc(
         ControllerRpcs.REMOVE_NODE, (current, request) -> current.nodes().removeNode(request));
+    registerRpc(
+        ControllerRpcs.PREPARE_RESET, (current, request) -> current.nodes().prepareReset(request));
     registerRpc(AdminRpcs.DRAIN_NODE, (current, request) -> current.nodes().drainNode(request));
     registerRpc(
         AdminRpcs.GET_GENERATION,
@@ -266,9 +268,9 @@ public final class Controller {
 
     @Override
     public boolean hasNameChanged(String name, long baseVersion) {
-      String subject = ChangeVersions.getNameSubject(name);
-      return state.getChangeVersions().hasRecordedChange(subject)
-          && state.getChangeVersions().findConflict(subject, baseVersion).isPresent();
+      return state
+          .getChangeVersions()
+          .hasRecordedChange(ChangeVersions.getNameSubject(name), baseVersion);
     }
 
     @Override

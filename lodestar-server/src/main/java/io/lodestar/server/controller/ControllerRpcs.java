@@ -192,6 +192,16 @@ public final class ControllerRpcs {
       RpcMethod.of(
           "controller.removeNode", AdminRpcs.RemoveNode.class, Empty.class, Permission.NODE);
 
+  public record PrepareReset(List<Long> groupIds) {}
+
+  /**
+   * Places each of the buckets whose nodes are all lost on a live node, and returns the complete,
+   * current metadata. Idempotent.
+   */
+  public static final RpcMethod<PrepareReset, MetadataUpdate> PREPARE_RESET =
+      RpcMethod.of(
+          "controller.prepareReset", PrepareReset.class, MetadataUpdate.class, Permission.NODE);
+
   /** Adds the columns of the given definition that the table lacks. Idempotent. */
   public static final RpcMethod<TableInfo, TableInfo> RESTORE_COLUMNS =
       RpcMethod.of("controller.restoreColumns", TableInfo.class, TableInfo.class, Permission.NODE);

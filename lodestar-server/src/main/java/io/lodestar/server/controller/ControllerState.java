@@ -171,7 +171,7 @@ final class ControllerState {
       }
       // After a forced recovery, the log may lack any of the earlier changes. The first
       // version has none, and a call can have begun before it.
-      changeVersions = new ChangeVersions(current.version() == 1 ? 0 : current.version());
+      changeVersions.raiseFloor(current.version() == 1 ? 0 : current.version());
       snapshotDeltas = new DeltaCache();
     } else if (previous != null && previous.version() == delta.baseVersion()) {
       current = previous.applyDelta(delta);

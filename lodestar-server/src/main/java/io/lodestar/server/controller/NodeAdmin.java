@@ -3,7 +3,9 @@ package io.lodestar.server.controller;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
@@ -16,6 +18,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -142,6 +145,40 @@ final class NodeAdmin {
             })
         .thenCompose(_ -> leadership.waitForPropagation())
         .thenApply(_ -> Empty.INSTANCE);
+  }
+
+  CompletableFuture<ControllerRpcs.MetadataUpdate> prepareReset(
+      ControllerRpcs.PrepareReset request) {
+    return leadership
+        .probeNodes()
+        .thenCompose(
+            runningNodes ->
+                leadership.editMetadata(
+                    editor -> placeLostBuckets(editor, request.groupIds(), runningNodes)))
+        .thenCompose(_ -> leadership.fetchMetadata(ControllerRpcs.FetchMetadata.COMPLETE));
+  }
+
+  /** One replica suffices, since the repair adds the others once it leads. */
+  private static void placeLostBuckets(
+      MetadataEditor editor, List<Long> groupIds, Set<Integer> runningNodes) {
+    ClusterMetadata metadata = editor.getBase();
+    Iterator<Integer> targets =
+        Iterators.cycle(
+            runningNodes.stream()
+                .filter(nodeId -> metadata.isNodeInState(nodeId, NodeState.ACTIVE))
+                .sorted()
+                .toList());
+    for (long groupId : groupIds) {
+      BucketPlacement placement = metadata.findPlacement(groupId);
+      if (placement != null
+          && placement.getHosts().stream().allMatch(metadata::hasNodeLeft)
+          && targets.hasNext()) {
+        if (placement.phase() == BucketPlacement.Phase.NEW) {
+          editor.markStable(groupId);
+        }
+        editor.setReplicas(groupId, List.of(targets.next()));
+      }
+    }
   }
 
   private void addNode(MetadataEditor editor, ControllerRpcs.Join request) {

@@ -60,7 +60,7 @@ public final class NodeRpcs {
   public record GetPlacement(int tableId, AdminRpcs.PlacementQuery query) {}
 
   /** {@code delta} is the newest metadata that the sender found, if the receiver lacks it. */
-  public record MarkLost(int nodeId, byte @Nullable [] delta) {}
+  public record MarkLost(List<Integer> nodeIds, byte @Nullable [] delta) {}
 
   /**
    * Served by a bucket's shard. Succeeds if a majority confirms it as leader, also after a drop.

@@ -21,6 +21,7 @@ final class RecoveryAdvisor {
   private final Set<Integer> nodesWithoutSurvivor = new TreeSet<>();
   private final Set<Integer> blockedNodes = new TreeSet<>();
   private final Set<Integer> supersededNodes = new TreeSet<>();
+  private final Set<Integer> lostHosts = new TreeSet<>();
   private final Set<Integer> blockedSoleHosts = new TreeSet<>();
 
   RecoveryAdvisor(ClusterMetadata metadata, NodeTracker tracker) {
@@ -30,6 +31,10 @@ final class RecoveryAdvisor {
 
   void addLeaderlessBucket(BucketPlacement placement) {
     addLeaderlessGroup(placement);
+    if (placement.getHosts().stream()
+        .allMatch(nodeId -> metadata.hasNodeLeft(nodeId) || isRecoveryBlocked(nodeId))) {
+      placement.getHosts().stream().filter(metadata::hasNodeLeft).forEach(lostHosts::add);
+    }
     if (placement.getHosts().size() == 1) {
       NodeReport report = tracker.findLiveReport(placement.getHosts().getFirst());
       if (report != null
@@ -38,6 +43,11 @@ final class RecoveryAdvisor {
         blockedSoleHosts.add(report.node().id());
       }
     }
+  }
+
+  private boolean isRecoveryBlocked(int nodeId) {
+    NodeReport report = tracker.findLiveReport(nodeId);
+    return report != null && report.service().recoveryBlocked();
   }
 
   /** Names no node for a group that can elect a leader, since declaring one lost is drastic. */
@@ -103,13 +113,18 @@ final class RecoveryAdvisor {
     }
     if (!nodesWithoutSurvivor.isEmpty()) {
       advice.add(
-          "Start nodes %s: some groups have no other replica. If their disks are permanently lost, only the published history can be restored, with 'lodestar table restore --tiered-only'."
+          "Start nodes %s: some groups have no other replica. If their disks are permanently lost, 'lodestar node remove ID --lost' resets those buckets from the published history."
               .formatted(nodesWithoutSurvivor));
     }
     for (int nodeId : Sets.difference(blockedSoleHosts, supersededNodes)) {
       advice.add(
-          "Node %d has lost the only replica of some buckets. Return its original disk, which loses nothing. If that is permanently lost, only the published history remains: run 'lodestar table restore --tiered-only' for each table, and then drop and purge the old one."
-              .formatted(nodeId));
+          "Node %d has lost the only replica of some buckets. Return its original disk, which loses nothing. If that is permanently lost, only the published history remains: stop the node and run 'lodestar node remove %d --lost', or run 'lodestar table restore --tiered-only' for each table."
+              .formatted(nodeId, nodeId));
+    }
+    if (!lostHosts.isEmpty()) {
+      advice.add(
+          "Some buckets of the lost nodes %s have no log on any other node. Run 'lodestar node remove ID --lost' for them again, whose plan resets those buckets from history."
+              .formatted(lostHosts));
     }
     for (int nodeId : awaitedNodes) {
       advice.add(

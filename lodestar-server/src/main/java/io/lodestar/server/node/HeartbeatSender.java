@@ -263,9 +263,14 @@ final class HeartbeatSender {
             });
   }
 
-  /** A loss starts a forced recovery, which must not begin from older metadata than the peer's. */
+  /**
+   * A loss starts a forced recovery, which must not begin from older metadata than the peer's, nor
+   * from a later partial version, which the controller's recovery discards.
+   */
   private void adoptLostNodes(NodeRpcs.Description peer) {
-    if (cache.getMetadata().version() >= peer.metadataVersion()) {
+    ClusterMetadata metadata = cache.getMetadata();
+    if (metadata.version() == peer.metadataVersion()
+        || (metadata.version() > peer.metadataVersion() && !metadata.partial())) {
       cache.addLostNodes(peer.lostNodeIds());
     }
   }

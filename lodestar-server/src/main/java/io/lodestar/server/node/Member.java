@@ -73,7 +73,9 @@ final class Member {
         new SoleControllerVerifier(node, cache, registry, controllerLog.host());
     heartbeats = new HeartbeatSender(node, cache, localSync, reporter, onReady);
     new AdminService(node, cache, heartbeats, completeNodes).registerRpcs(reporter);
-    new NodeRemover(node, cache, localSync, completeNodes).registerRpcs();
+    var lossPlanner = new LossPlanner(node, services.getHistory());
+    new NodeRemover(node, cache, localSync, completeNodes, lossPlanner).registerRpcs();
+    new ReplicaInspector(node, controllerLog.startId(), shards).registerRpcs();
   }
 
   /** Opens the storage and creates the services. No replica opens before {@link #start}. */

@@ -11,6 +11,7 @@ import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Entry;
 import io.lodestar.raft.Placement;
+import io.lodestar.raft.RaftLogSummary;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
@@ -496,6 +497,17 @@ final class HostedReplica implements Replica {
         && !raft.isLeader()
         && raft.getLeaderId() != NodeInfo.NO_NODE
         && !raft.isCatchingUp();
+  }
+
+  @Override
+  public RaftLogSummary summarizeLog() {
+    return raft.summarizeLog();
+  }
+
+  @Override
+  public void startNewLog(long placementVersion) {
+    raft.startNewLog(placementVersion);
+    wake();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.trace.RequestTrace;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Placement;
+import io.lodestar.raft.RaftLogSummary;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
@@ -91,8 +92,8 @@ public interface Replica {
   Snapshot getLogStart();
 
   /**
-   * Reads the applied entries from {@code fromIndex} to {@code toIndex} inclusive, stopping early
-   * after about {@code maxBytes} but not before the first entry. The callback gets null if {@code
+   * Reads the entries from {@code fromIndex} to {@code toIndex} inclusive, stopping early after
+   * about {@code maxBytes} but not before the first entry. The callback gets null if {@code
    * fromIndex} is no longer in the log.
    */
   void readEntries(
@@ -188,6 +189,11 @@ public interface Replica {
    * about a second ago. It measures between calls, which must therefore be frequent.
    */
   boolean isCurrentFollower();
+
+  RaftLogSummary summarizeLog();
+
+  /** See {@link RaftReplica#startNewLog}. */
+  void startNewLog(long placementVersion);
 
   /** See {@link RaftReplica#awaitsHistory}. */
   boolean awaitsHistory();

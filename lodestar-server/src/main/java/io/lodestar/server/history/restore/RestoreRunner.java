@@ -181,6 +181,10 @@ final class RestoreRunner {
                     () ->
                         context.propose(new HistoryCommand.AbortRestore(uuid, /* purge= */ false)));
               }
+              RpcException conflict = findNameConflict();
+              if (conflict != null) {
+                return abortRestore(conflict);
+              }
               return context
                   .retryInTerm(
                       () -> context.propose(new HistoryCommand.RestartRestore(uuid, successor)))
@@ -188,26 +192,29 @@ final class RestoreRunner {
             });
   }
 
-  private CompletableFuture<Void> createTable(TableInfo source) {
+  /** Returns the refusal of this restore if another call has used its name, or null. */
+  private @Nullable RpcException findNameConflict() {
     PendingRestore restore = getRestore();
-    boolean isNameTaken =
-        context.getController().getMetadata().listLiveTables().stream()
-            .anyMatch(
-                table ->
-                    table.name().equalsIgnoreCase(restore.name()) && !table.uuid().equals(uuid));
-    // A forced recovery renews the base version, which then hides an earlier creation.
-    if (context.getController().hasNameChanged(restore.name(), restore.baseVersion())
-        || isNameTaken) {
-      return abortRestore(
-          isNameTaken
-              ? new RpcException(
-                  RpcError.ALREADY_EXISTS, "table '" + restore.name() + "' already exists")
-              : new RpcException(
-                  RpcError.FAILED_PRECONDITION,
-                  "another call has changed table name '"
-                      + restore.name()
-                      + "' during the restore"));
+    // After a forced recovery, the metadata can have a table whose creation the log lacks.
+    if (context.getController().getMetadata().listLiveTables().stream()
+        .anyMatch(
+            table -> table.name().equalsIgnoreCase(restore.name()) && !table.uuid().equals(uuid))) {
+      return new RpcException(
+          RpcError.ALREADY_EXISTS, "table '" + restore.name() + "' already exists");
     }
+    return context.getController().hasNameChanged(restore.name(), restore.baseVersion())
+        ? new RpcException(
+            RpcError.FAILED_PRECONDITION,
+            "another call has changed table name '" + restore.name() + "' during the restore")
+        : null;
+  }
+
+  private CompletableFuture<Void> createTable(TableInfo source) {
+    RpcException conflict = findNameConflict();
+    if (conflict != null) {
+      return abortRestore(conflict);
+    }
+    PendingRestore restore = getRestore();
     AdminRpcs.CreateTable request = restore.createRequest(source, getMetadataVersion());
     return context
         .retryInTerm(() -> context.getController().createTable(request))

@@ -1,10 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
-import static io.lodestar.client.internal.ClientInternals.getContext;
-
 import com.google.common.collect.Sets;
-import io.lodestar.core.admin.AdminRpcs;
-import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
@@ -18,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,16 +92,20 @@ final class MajorityLoss {
     simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
 
     destroyNodes(cluster, victims, laggingNode, workload, load, changes);
-    declareLost(workload, victims.getFirst());
+    var operator = new Operator(cluster, workload);
+    operator.declareLost(victims.getFirst());
     if (hasExtraFaults) {
       remainingCrashCount = CRASH_COUNT;
       scheduleCrash();
     }
-    declareLost(workload, victims.getLast());
+    operator.declareLost(victims.getLast());
     victims.forEach(_ -> cluster.addNode());
     cluster.pollUntil(
         "every group has three replicas again",
-        () -> remainingCrashCount == 0 && cluster.isFullyReplicated(3));
+        () -> {
+          operator.repeatDeclarationIfAdvised();
+          return remainingCrashCount == 0 && cluster.isFullyReplicated(3);
+        });
     workload.restartAdminClient();
   }
 
@@ -127,49 +126,6 @@ final class MajorityLoss {
     workload.discardClients();
     simulation.getNetwork().heal();
     simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(3000)));
-  }
-
-  /** Follows the command's advice if only partial nodes have the newest metadata. */
-  private void declareLost(Workload workload, SimulatedNode node) {
-    try {
-      callRemoveNode(workload, node);
-    } catch (CompletionException e) {
-      List<SimulatedNode> blockers = listPartialNodesAheadOfCompleteOnes();
-      if (blockers.isEmpty() || !e.toString().contains("no reachable node has all of metadata")) {
-        throw e;
-      }
-      logger.info("Stopping {} until the losses are declared", blockers);
-      blockers.forEach(SimulatedNode::kill);
-      // The fault schedule may restart a node that is down.
-      blockers.forEach(blocker -> simulation.getNetwork().isolate(blocker.getHostName()));
-      nodes.subList(0, 2).forEach(victim -> callRemoveNode(workload, victim));
-      simulation.getNetwork().heal();
-      blockers.forEach(SimulatedNode::start);
-    }
-  }
-
-  private List<SimulatedNode> listPartialNodesAheadOfCompleteOnes() {
-    long completeVersion =
-        nodes.stream()
-            .flatMap(node -> node.findMetadata().stream())
-            .filter(metadata -> !metadata.partial())
-            .mapToLong(ClusterMetadata::version)
-            .max()
-            .orElse(0);
-    return nodes.stream()
-        .filter(
-            node ->
-                node.findMetadata()
-                    .filter(metadata -> metadata.version() > completeVersion)
-                    .isPresent())
-        .toList();
-  }
-
-  private static void callRemoveNode(Workload workload, SimulatedNode node) {
-    var request = new AdminRpcs.RemoveNode(node.getId(), true);
-    workload.await(
-        node + " is declared lost",
-        getContext(workload.getAdminClient()).callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
   }
 
   private void scheduleCrash() {

@@ -5,6 +5,8 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.LossPlan;
+import io.lodestar.core.admin.LossRpcs;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.rpc.Empty;
@@ -14,6 +16,9 @@ import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +32,8 @@ final class Operator {
 
   /** How long a leader takes to notice that it has no quorum, and to report that. */
   private static final Duration STATUS_DELAY = Duration.ofSeconds(4);
+
+  private static final Pattern RESET_ADVICE = Pattern.compile("of the lost nodes \\[(\\d+)");
 
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -66,6 +73,7 @@ final class Operator {
       SimulatedNode node = cluster.getNode(listed.node().id());
       if (node.isRemoved()) {
         declareLost(node);
+        cluster.makeAllNodesSeeds();
       } else if (listed.state() == NodeState.DRAINING) {
         usableNodes.remove(node);
       }
@@ -81,6 +89,7 @@ final class Operator {
         "every group has " + replicaCount + " replicas again",
         () -> {
           repairCluster(replicaCount);
+          repeatDeclarationIfAdvised();
           return cluster.isFullyReplicated(replicaCount);
         });
   }
@@ -103,13 +112,38 @@ final class Operator {
         });
   }
 
-  private void declareLost(SimulatedNode node) {
+  /** Confirms the plan for {@code node}, and plans again if that has changed meanwhile. */
+  void declareLost(SimulatedNode node) {
     logger.info("Declaring {} lost", node);
-    var request = new AdminRpcs.RemoveNode(node.getId(), true);
-    workload.await(
+    List<Integer> nodeIds = List.of(node.getId());
+    cluster.pollUntil(
         node + " is declared lost",
-        getContext(client).callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
-    cluster.makeAllNodesSeeds();
+        () -> {
+          LossPlan plan =
+              workload.await(
+                  "the loss is planned",
+                  getContext(client).call(LossRpcs.PLAN_LOSS, new LossRpcs.PlanLoss(nodeIds)));
+          var request = new LossRpcs.ApplyPlan(nodeIds, plan.id());
+          try {
+            workload.await(
+                "the plan is applied",
+                getContext(client).callMutation(LossRpcs.APPLY_PLAN, _ -> request));
+            return true;
+          } catch (CompletionException e) {
+            if (e.toString().contains("review it again")) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  /** A reset is left over if a node was down during the declaration. */
+  void repeatDeclarationIfAdvised() {
+    Matcher advice = RESET_ADVICE.matcher(fetchStatus().advice().toString());
+    if (advice.find()) {
+      declareLost(cluster.getNode(Integer.parseInt(advice.group(1))));
+    }
   }
 
   private ClusterStatus fetchStatus() {

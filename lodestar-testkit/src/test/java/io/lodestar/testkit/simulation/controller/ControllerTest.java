@@ -183,7 +183,7 @@ class ControllerTest {
   }
 
   @Test
-  void advisesNoForcedRemovalForBucketWithoutSurvivor() {
+  void advisesStartBeforeResetForBucketWithoutSurvivor() {
     startCluster(1, 3);
     admin.await(
         admin.getClient().getAdmin().createTableAsync(createSpec("stock", 3).withReplicaCount(1)));
@@ -197,7 +197,8 @@ class ControllerTest {
     ClusterStatus status = admin.getStatus();
     assertThat(status.health()).isEqualTo(ClusterHealth.UNAVAILABLE);
     assertThat(status.problems().getFirst().tables()).containsExactly("stock");
-    assertThat(status.advice().toString()).contains("Start nodes [3]").doesNotContain("--lost");
+    assertThat(status.advice().toString())
+        .containsSubsequence("Start nodes [3]", "permanently lost", "--lost", "resets");
   }
 
   @Test

@@ -15,6 +15,8 @@ import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.LossPlan;
+import io.lodestar.core.admin.LossRpcs;
 import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.metadata.GroupIds;
@@ -205,6 +207,33 @@ class PartialPlacementTest {
         () -> MetadataVersions.countRecoveries(getMetadata(survivor.getId()).version()) > 0);
     assertThat(getMetadata(survivor.getId()).getTable("stock").info()).isEqualTo(table.getInfo());
     cluster.awaitHealthy();
+  }
+
+  @Test
+  void confirmedPlanDiscardsTheVersionsThatOnlyPartialNodesHave() {
+    startCluster(8, 3);
+    Table kept = admin.createTable("kept", 16);
+    admin.insertRows(kept, 100);
+    List<SimulatedNode> voters = cluster.listVoters(GroupIds.CONTROLLER);
+    SimulatedNode survivor = voters.getFirst();
+    simulation.runFor(Duration.ofSeconds(10));
+    survivor.kill();
+    admin.createTable("discarded", 16);
+    simulation.runFor(Duration.ofSeconds(2));
+    voters.subList(1, 3).forEach(SimulatedNode::destroy);
+    survivor.start();
+    var context = getContext(startClient(8));
+    List<Integer> lostIds = List.of(voters.get(1).getId(), voters.get(2).getId());
+
+    LossPlan plan = admin.await(context.call(LossRpcs.PLAN_LOSS, new LossRpcs.PlanLoss(lostIds)));
+    admin.await(context.call(LossRpcs.APPLY_PLAN, new LossRpcs.ApplyPlan(lostIds, plan.id())));
+
+    assertThat(plan.discardedVersionCount()).isPositive();
+    cluster.pollUntil(
+        "every node has the recovered metadata",
+        () -> MetadataVersions.countRecoveries(getMetadata(8).version()) > 0);
+    cluster.awaitHealthy();
+    assertThat(getMetadata(8).listLiveTables()).containsExactly(kept.getInfo());
   }
 
   /**

@@ -10,7 +10,6 @@ import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
@@ -138,34 +137,6 @@ class IdempotencyScenarioTest {
       scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
     }
     assertThat(scenario.readStock(scenario.client)).isEqualTo(1);
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "failed-condition-applies-after-loss",
-      symptom = "the write whose condition failed is in the table")
-  void writeWhoseConditionFailedIsAbsentAfterLossOfMajority() {
-    scenario.stopLoad();
-    SimulatedNode survivor = scenario.awaitLeader();
-    List<SimulatedNode> majority = scenario.listFollowers();
-    scenario.cluster.partitionFromNodes(survivor);
-    var conditional =
-        scenario
-            .client
-            .getTable()
-            .writeAsync(INCREMENT.withGuard(Field.ofLong("stock").isEqualTo(0L)));
-    scenario.runMillis(100);
-    scenario.client.getClient().process().pause();
-    survivor.kill();
-    scenario.await(scenario.otherClient.write(Scenario.setStock(KEY, 5)));
-    scenario.client.getClient().process().resume();
-    assertThat(scenario.await(conditional)).isInstanceOf(WriteResult.GuardFailed.class);
-
-    loseNodes(majority);
-
-    assertThat(scenario.readStock(scenario.client))
-        .withFailMessage("the write whose condition failed is in the table")
-        .isNotEqualTo(1);
   }
 
   @Test

@@ -2,22 +2,35 @@ package io.lodestar.testkit.simulation.fault;
 
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Field;
 import io.lodestar.client.Row;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.core.admin.LossPlan;
+import io.lodestar.core.admin.LossPlan.BucketLoss;
+import io.lodestar.core.admin.LossPlan.UncertainChange;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.TimedKeys;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Both replicas that acknowledged a write lose it before it is tiered. */
 class LostMajorityScenarioTest {
-  private static final String LOST_WRITE = "the acknowledged stock.*expected: 1L\\s+but was: 0L";
+  private static final Write INCREMENT =
+      Write.update(
+          Row.of("shop", KEY.shop()).withValue("item", KEY.item()),
+          Field.ofLong("stock").addValue(1L));
 
   private final Scenario scenario = new Scenario(1);
   private final SimulatedNode survivor = scenario.awaitLeader();
@@ -55,59 +68,134 @@ class LostMajorityScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "declared-loss-drops-writes", symptom = LOST_WRITE)
-  void survivorOfLostMajorityServesNoStaleRow() {
+  void planNamesTheOffsetFromWhichWritesAreLost() {
     survivor.kill();
-    scenario.measureWrite();
+    WriteRecord lostWrite = scenario.await(scenario.client.write(Scenario.addStock(1)));
 
-    loseMajority();
+    LossPlan plan = destroyMajorityAndPlan();
 
-    assertLookupIsCurrentOrRefused();
+    BucketLoss bucket = findBucket(plan);
+    assertThat(plan.losesControllerMajority()).isTrue();
+    assertThat(bucket.action()).isEqualTo(LossPlan.Action.CONTINUE);
+    assertThat(bucket.sourceNodeId()).isEqualTo(survivor.getId());
+    assertThat(bucket.logEndOffset()).isEqualTo(lostWrite.offset());
+    scenario.runMillis(10_000);
+    assertThat(scenario.cluster.findLeader(scenario.groupId)).as("the leader by a plan").isEmpty();
+    applyPlan(plan);
+    var client = scenario.workload.addClient(SimulatedCluster.TIMEOUT);
+    assertThat(scenario.await(client.write(Scenario.addStock(1))).offset())
+        .isEqualTo(bucket.logEndOffset());
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "repetition-gets-other-result-after-loss",
-      symptom = "the repetition's result.*expected: Applied.*but was: Applied")
-  void repetitionGetsTheAcknowledgedResult() {
-    Write increment =
-        Write.update(
-            Row.of("shop", KEY.shop()).withValue("item", KEY.item()),
-            Field.ofLong("stock").addValue(1L));
+  void planListsTheWriteWhoseConditionFailedOnTheLostMajority() {
+    scenario.cluster.partitionFromNodes(survivor);
+    var conditional =
+        scenario
+            .client
+            .getTable()
+            .writeAsync(INCREMENT.withGuard(Field.ofLong("stock").isEqualTo(0L)));
+    assertThat(answerOnMajority(conditional)).isInstanceOf(WriteResult.GuardFailed.class);
+
+    LossPlan plan = destroyMajorityAndPlan();
+
+    BucketLoss bucket = findBucket(plan);
+    assertThat(bucket.uncertainChanges().getLast())
+        .isEqualTo(
+            new UncertainChange(
+                bucket.logEndOffset() - 1, "update", Map.of("shop", "1000", "item", "0")));
+    assertThat(bucket.committedEndOffset()).isLessThan(bucket.logEndOffset());
+    applyPlan(plan);
+    assertThat(scenario.readStock(scenario.client)).isEqualTo(1);
+  }
+
+  @Test
+  void planListsTheChangeThatARepetitionReturns() {
     scenario.measureWrite();
     scenario.cluster.partitionFromNodes(survivor);
     String key = new TimedKeys(scenario.simulation::getTrueTimeMicros).getKey("key");
-    var pending = scenario.client.getTable().writeAsync(increment, key);
+    WriteResult acknowledged =
+        answerOnMajority(scenario.client.getTable().writeAsync(INCREMENT, key));
+
+    LossPlan plan = destroyMajorityAndPlan();
+    applyPlan(plan);
+
+    var repeated =
+        (WriteResult.Applied) scenario.await(scenario.client.getTable().writeAsync(INCREMENT, key));
+    assertThat(repeated).isNotEqualTo(acknowledged);
+    assertThat(findBucket(plan).uncertainChanges())
+        .map(UncertainChange::offset)
+        .contains(repeated.offset());
+  }
+
+  @Test
+  void outdatedPlanIsRefused() {
+    majority.getFirst().destroy();
+    LossPlan plan = scenario.planLoss(majority.subList(0, 1));
+    assertThat(plan.needsConfirmation()).isFalse();
+    majority.getLast().replaceDisk(new MemoryDisk());
+    majority.getLast().start();
+    scenario.runMillis(5000);
+
+    assertThatThrownBy(() -> scenario.applyPlan(plan)).hasMessageContaining("review it again");
+
+    assertThat(scenario.planLoss(majority.subList(0, 1)).buckets()).hasSize(3);
+    assertThat(survivor.findMetadata().orElseThrow().getMembers()).hasSize(3);
+  }
+
+  @Test
+  void bucketWhoseReplicasAreAllLostIsResetFromHistory() {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    var sole = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 1));
+    sole.stopLoad();
+    WriteRecord tiered = sole.await(sole.client.write(Scenario.setStock(KEY, 5)));
+    sole.runMillis(10_000);
+    cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    sole.measureWrite();
+    SimulatedNode host = sole.awaitLeader();
+    host.destroy();
+    sole.workload.discardClients();
+    sole.workload.allowEpochChange();
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+
+    LossPlan plan = sole.planLoss(List.of(host));
+
+    assertThat(plan.buckets())
+        .singleElement()
+        .returns(LossPlan.Action.RESET, BucketLoss::action)
+        .returns(tiered.offset() + 1, BucketLoss::historyEndOffset);
+    assertThat(sole.applyPlan(plan).pendingResetCount()).isZero();
+    assertThat(sole.readStock(sole.workload.addClient(SimulatedCluster.TIMEOUT))).isEqualTo(5);
+    assertThat(sole.applyPlan(plan).pendingResetCount()).as("a repetition").isZero();
+    cluster.addNode();
+    sole.verify();
+  }
+
+  /** The survivor has logged the {@code pending} write, and the majority answers its retry. */
+  private WriteResult answerOnMajority(CompletableFuture<WriteResult> pending) {
     scenario.runMillis(100);
     scenario.client.getClient().process().pause();
     survivor.kill();
-    // On the majority, this write takes the offset at which the survivor has logged the key.
-    scenario.await(scenario.otherClient.write(Scenario.addStock(1)));
+    scenario.await(scenario.otherClient.write(Scenario.setStock(KEY, 5)));
     scenario.client.getClient().process().resume();
-    WriteResult acknowledged = scenario.await(pending);
-
-    loseMajority();
-
-    assertThat(scenario.await(scenario.client.getTable().writeAsync(increment, key)))
-        .as("the repetition's result")
-        .isEqualTo(acknowledged);
+    return scenario.await(pending);
   }
 
-  private void loseMajority() {
+  private LossPlan destroyMajorityAndPlan() {
     majority.forEach(SimulatedNode::destroy);
     scenario.network.resetConnections(survivor.getHostName(), 1);
     scenario.network.heal();
     survivor.start();
-    majority.forEach(scenario::declareLost);
-    scenario.runMillis(8000);
+    return scenario.planLoss(majority);
   }
 
-  private void assertLookupIsCurrentOrRefused() {
+  private void applyPlan(LossPlan plan) {
+    scenario.applyPlan(plan);
+    scenario.runMillis(8000);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
-    scenario
-        .await(scenario.client.lookup(KEY))
-        .ifPresent(
-            lookup ->
-                assertThat(lookup.row().item().stock()).as("the acknowledged stock").isEqualTo(1));
+  }
+
+  private BucketLoss findBucket(LossPlan plan) {
+    return plan.buckets().get(GroupIds.getBucket(scenario.groupId));
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -119,7 +118,6 @@ class NewTableScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "wiped-survivor-blocks-new-log", symptom = "the bucket's leader")
   void survivorThatIsWipedAfterTheDeclarationStartsNewLog() {
     Workload workload = createTableThatSecondStoresOnlyAsMetadata(second::kill);
     SimulatedNode wiped = cluster.getNode(1);
@@ -131,8 +129,12 @@ class NewTableScenarioTest {
     declareLost(workload, third.getId());
     wiped.start();
     simulation.runFor(Duration.ofSeconds(60));
-
     long groupId = workload.getGroupId(0);
+    assertThat(cluster.findLeader(groupId)).as("the leader without a plan").isEmpty();
+
+    new Operator(cluster, workload).repeatDeclarationIfAdvised();
+    simulation.runFor(Duration.ofSeconds(5));
+
     assertThat(cluster.findLeader(GroupIds.CONTROLLER)).isPresent();
     assertThat(cluster.findLeader(groupId)).as("the bucket's leader").isPresent();
   }

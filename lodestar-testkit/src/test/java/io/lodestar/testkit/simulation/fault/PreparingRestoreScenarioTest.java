@@ -18,7 +18,6 @@ import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO.Operation;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -238,7 +237,6 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "recovery-hides-changed-name-from-restore", symptom = "the restored table")
   void restoreWhoseNameWasUsedBeforeForcedRecoveryIsRefused() {
     SimulatedNode survivor = findControllerFollower();
     Admin caller = startAdmin(survivor);

@@ -7,6 +7,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.DiskRpcs;
+import io.lodestar.core.admin.LossPlan;
+import io.lodestar.core.admin.LossRpcs;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
@@ -132,6 +134,17 @@ final class Scenario {
   void declareLost(SimulatedNode node) {
     var request = new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true);
     await(getContext(workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
+  }
+
+  LossPlan planLoss(List<SimulatedNode> nodes) {
+    var request = new LossRpcs.PlanLoss(nodes.stream().map(SimulatedNode::getId).toList());
+    return await(getContext(workload.getAdminClient()).call(LossRpcs.PLAN_LOSS, request));
+  }
+
+  @CanIgnoreReturnValue
+  LossRpcs.Outcome applyPlan(LossPlan plan) {
+    var request = new LossRpcs.ApplyPlan(plan.nodeIds(), plan.id());
+    return await(getContext(workload.getAdminClient()).call(LossRpcs.APPLY_PLAN, request));
   }
 
   /** States that no disk is a restored copy, once the status asks for that. */

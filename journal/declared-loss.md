@@ -1,0 +1,32 @@
+# A declared loss is a plan that the operator confirms
+
+## Problem
+
+`node remove --lost` gave up acknowledged writes without saying which. It could also make a write take effect that the lost majority had refused: one fault run had five of those.
+And replicas without a log inferred from their peers' answers whether one of them might start a new log (`LogReplacement`). That inference needed the order of a wipe and the declaration,
+so a node that was wiped afterwards blocked its buckets for ever.
+
+## Design
+
+The node that gets the command asks every running node for a summary of its logs. A bucket is in the plan if lost nodes and replicas that have lost data form a majority of its voters, or if no survivor has a log.
+For those it reads the best log's entries beyond its commit index, and the end of history from the blob store, since the controller may be down. A plan that gives up nothing is applied at once, so a script that removes one dead node keeps working.
+
+The plan's id is a hash of its decisions and of the logs' ends. It omits the commit offsets and history, which only make the loss smaller and would otherwise keep changing it.
+
+| Option for a bucket without a log | Verdict |
+|---|---|
+| Keep the inference, and add a flag for wiped survivors | The proof would stay spread over the replicas, each with its own placement |
+| The controller creates the group again, with an epoch in its placement | Needs a new stored field, and every rule for new groups again |
+| **The command reads the placement linearizably, finds no log on its hosts, and tells the lowest one to start a log** | Chosen. The call names that process and placement, so a late copy does nothing. A bucket whose hosts are all lost first gets a live one, so it no longer needs a restore under another name. |
+
+The price is that a reset does not happen by itself when a survivor returns after the declaration. The status then advises to repeat the command.
+
+## Why uncertain entries are listed, not discarded
+
+The survivor's tail is the same whether the lost nodes acknowledged it or replaced it. Discarding it would lose acknowledged writes that a survivor holds, and keeping it can apply a refused one. Only the clients know,
+so the plan gives their owners the offsets and keys.
+
+## Metadata that only partial nodes have
+
+A version can reach partial nodes and then lose all of its complete holders, as in seed 8212092. The command refused, and advised to stop those nodes, which the simulator did in a `catch`.
+Stopping only kept them from starting epochs by a placement that was about to be discarded. The plan now states the discarded versions, and those nodes are simply not told of the loss: they learn it with the recovered metadata.
