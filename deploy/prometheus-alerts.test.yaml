@@ -16,6 +16,7 @@ tests:
       - {series: 'lodestar_problem{table="stock",kind="writes_stalled"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="disk_stalled"}', values: _x21 1x20}
       - {series: 'lodestar_problem{table="stock",kind="restore_failing"}', values: _x21 1x20}
+      - {series: 'lodestar_problem{kind="transactions_blocked"}', values: 0x20 1x20}
       - {series: lodestar_replicas_recovering, values: 0x20 4x20}
       - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
       - {series: lodestar_clock_offset_seconds, values: 0.01x20 -30x20}
@@ -53,6 +54,7 @@ tests:
           - {labels: '{alertname="LodestarWritesRefused"}', value: 1}
           - {labels: '{alertname="LodestarWritesStalled"}', value: 1}
           - {labels: '{alertname="LodestarReplicasImpaired"}', value: 1}
+          - {labels: '{alertname="LodestarTransactionsBlocked"}', value: 1}
           - {labels: '{alertname="LodestarWalFull"}', value: 1}
           - {labels: '{alertname="LodestarDiskSpaceLow"}', value: 1}
           - {labels: '{alertname="LodestarAuditDifference"}', value: 1}

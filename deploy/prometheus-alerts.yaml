@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: "Some buckets of table {{ $labels.table }} cannot commit, so writes time out."
 
+      - alert: LodestarTransactionsBlocked
+        expr: max(lodestar_problem{kind="transactions_blocked"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Unfinished transactions hold rows or need an operator; see 'lodestar transaction list'."
+
       - alert: LodestarReplicasImpaired
         expr: max(lodestar_problem{kind=~"controller_under_replicated|disk_stalled"}) > 0
         for: 5m

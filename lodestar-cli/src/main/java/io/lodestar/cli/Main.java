@@ -1,5 +1,6 @@
 package io.lodestar.cli;
 
+import io.lodestar.cli.data.TransactionCommand;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
@@ -62,6 +63,7 @@ public final class Main {
           ClusterCommand.class,
           ServerCommand.class,
           NodeCommand.class,
+          TransactionCommand.class,
           KafkaGatewayCommand.class,
           BenchCommand.class,
           DemoCommand.class);

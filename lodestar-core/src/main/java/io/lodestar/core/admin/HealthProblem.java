@@ -17,6 +17,7 @@ public record HealthProblem(Kind kind, String message, List<String> tables) {
     LEADER_NOT_READY(ClusterHealth.UNAVAILABLE),
     WRITES_REFUSED(ClusterHealth.UNAVAILABLE),
     WRITES_STALLED(ClusterHealth.UNAVAILABLE),
+    TRANSACTIONS_BLOCKED(ClusterHealth.DEGRADED),
     NO_CONTROLLER(ClusterHealth.DEGRADED),
     BLOB_STORE_DOWN(ClusterHealth.DEGRADED),
     HISTORY_DAMAGED(ClusterHealth.DEGRADED),

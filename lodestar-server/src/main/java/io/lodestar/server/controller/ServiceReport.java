@@ -43,6 +43,10 @@ public record ServiceReport(
     LOG_AWAITS_HISTORY,
     /** Another disk of the node has run since this one, which still has all of its logs. */
     DISK_SUPERSEDED,
+    /** A bucket that it leads has had an unfinished transaction for many seconds. */
+    TRANSACTION_OVERDUE,
+    /** A bucket that it leads has a transaction that only an operator can end. */
+    TRANSACTION_IN_DOUBT,
     /** Its peers find it slow. */
     SLOW
   }

@@ -134,6 +134,29 @@ final class NodeMetrics {
         "Bytes written by index merges.",
         shard -> shard.index().mergedBytes());
     addHistoryLag(metadata);
+    addTransactionMetrics();
+  }
+
+  private void addTransactionMetrics() {
+    var events =
+        CounterSnapshot.builder()
+            .name(PREFIX + "transaction_events")
+            .help("Outcomes of the transactions that this node coordinates, and what delayed them.");
+    for (TransactionMetrics.Event event : TransactionMetrics.Event.values()) {
+      long count = shards.stream().mapToLong(shard -> shard.transactionEvents().getOrDefault(event, 0L)).sum();
+      events.dataPoint(
+          CounterDataPointSnapshot.builder()
+              .value((double) count)
+              .labels(Labels.of("event", event.name().toLowerCase(Locale.ROOT)))
+              .build());
+    }
+    metrics.metricSnapshot(events.build());
+    TransactionSummary total =
+        shards.stream().map(ShardSample::transactions).reduce(TransactionSummary.EMPTY, TransactionSummary::add);
+    addGauge("transactions_pending", "Unfinished transactions that this node coordinates.", (double) total.coordinatedCount());
+    addGauge("transaction_prepares", "Parts of transactions that hold rows in this node's leaders.", (double) total.preparedCount());
+    addGauge("transaction_prepare_age_seconds", "Age of the oldest of those parts.", total.maxPrepareAgeNanos() / 1e9);
+    addGauge("transaction_parts_in_doubt", "Parts of transactions that only an operator can end.", (double) total.unresolvedCount());
   }
 
   void addMemoryMetrics(MemoryBudget memory) {

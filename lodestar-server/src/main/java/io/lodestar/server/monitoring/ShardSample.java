@@ -34,6 +34,8 @@ record ShardSample(
     long walStallNanos,
     long backlogBytes,
     IndexStatistics index,
+    TransactionSummary transactions,
+    Map<TransactionMetrics.Event, Long> transactionEvents,
     List<BucketSample> buckets) {
 
   /**

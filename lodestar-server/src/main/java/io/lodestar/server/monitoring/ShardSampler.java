@@ -106,6 +106,8 @@ final class ShardSampler {
         shard.getWal().getStallNanos(),
         shard.getReplicaHost().getBacklogBytes(),
         shard.getIndex().getStatistics(),
+TransactionAdminService.summarizeShard(shard),
+shard.getTransactions().getMetrics().copyCounts(),
         buckets);
   }
 

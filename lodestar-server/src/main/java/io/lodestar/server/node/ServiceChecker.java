@@ -27,6 +27,9 @@ final class ServiceChecker {
 
   private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Longer than a failover of the coordinator. */
+  private static final long MAX_PREPARE_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Entries after {@code commitIndex} have been waiting since {@code startNanos}. */
   private record CommitWait(long commitIndex, long startNanos) {}
 
@@ -87,6 +90,12 @@ final class ServiceChecker {
                   : new CommitWait(replica.getCommitIndex(), nowNanos));
         }
       }
+    }
+    TransactionSummary transactions = TransactionAdminService.summarizeShard(shard);
+    if (transactions.unresolvedCount() > 0) {
+      conditions.add(ServiceReport.Condition.TRANSACTION_IN_DOUBT);
+    } else if (transactions.maxPrepareAgeNanos() > MAX_PREPARE_AGE_NANOS) {
+      conditions.add(ServiceReport.Condition.TRANSACTION_OVERDUE);
     }
     unreadySinceNanos = unready;
     commitWaits = waits;

@@ -42,11 +42,7 @@ public final class TransactionInspector {
     return new TransactionSummary(
         coordinated.size(),
         prepared.size(),
-        LongStream.concat(
-                prepared.stream().mapToLong(part -> nowNanos - part.startNanos),
-                coordinated.stream().mapToLong(transaction -> nowNanos - transaction.startNanos))
-            .max()
-            .orElse(0),
+prepared.stream().mapToLong(part -> nowNanos - part.startNanos).max().orElse(0),
         participations.stream().filter(part -> part.isInDoubt).count()
             + scope.table().getIncompleteAttempts().size());
   }

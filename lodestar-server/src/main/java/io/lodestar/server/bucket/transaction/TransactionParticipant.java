@@ -204,14 +204,21 @@ final class TransactionParticipant {
                   ? QUERY_INTERVAL_NANOS
                   : SLOW_QUERY_INTERVAL_NANOS);
       int tableId = GroupIds.getTableId(participation.attempt.groupId());
-      // A drop waits for the table's decisions, so a removed coordinator had none.
       if (scope.getRouter().getMetadata().isTableRemoved(tableId)) {
         orphans.add(participation);
       } else {
         scope.getRouter().repeatMessage(new Query(participation.attempt, scope.groupId()));
       }
     }
-    orphans.forEach(this::release);
+    // A drop waits for the table's decisions, unless their replicas are lost.
+    if (!orphans.isEmpty()) {
+      orphans.forEach(hasLostNode() ? this::markInDoubt : this::release);
+    }
+  }
+
+  private boolean hasLostNode() {
+    return scope.getRouter().getMetadata().nodes().values().stream()
+        .anyMatch(node -> node.state() == NodeState.LOST);
   }
 
   private void adoptPrepare(AttemptId attempt, PreparedPart part, long nowNanos) {

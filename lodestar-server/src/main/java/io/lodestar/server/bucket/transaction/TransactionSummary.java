@@ -7,14 +7,14 @@ package io.lodestar.server.bucket.transaction;
  * @param unresolvedCount the parts that are in doubt or incomplete, which only an operator ends
  */
 public record TransactionSummary(
-    long coordinatedCount, long preparedCount, long maxAgeNanos, long unresolvedCount) {
+    long coordinatedCount, long preparedCount, long maxPrepareAgeNanos, long unresolvedCount) {
   public static final TransactionSummary EMPTY = new TransactionSummary(0, 0, 0, 0);
 
   public TransactionSummary add(TransactionSummary other) {
     return new TransactionSummary(
         coordinatedCount + other.coordinatedCount,
         preparedCount + other.preparedCount,
-        Math.max(maxAgeNanos, other.maxAgeNanos),
+        Math.max(maxPrepareAgeNanos, other.maxPrepareAgeNanos),
         unresolvedCount + other.unresolvedCount);
   }
 }
