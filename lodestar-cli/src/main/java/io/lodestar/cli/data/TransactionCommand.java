@@ -1,5 +1,13 @@
 package io.lodestar.cli.data;
 
+import io.lodestar.client.internal.routing.ClientContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.internal.transaction.TransactionAdmin;
+import io.lodestar.core.units.Units;
+
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
 import picocli.CommandLine.ArgGroup;

@@ -1,5 +1,7 @@
 package io.lodestar.core.stream;
 
+import org.jspecify.annotations.Nullable;
+
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.rpc.RpcMethod;
@@ -9,13 +11,18 @@ import java.util.Map;
 
 /** The calls that find offsets, served by the endpoint of the shard that leads a bucket. */
 public final class StreamRpcs {
+  /** The cut number of a bucket that has never prepared a part of a transaction. */
+  public static final long NO_CUT_NUMBER = -1;
+
   /** Which offset to find. Each covers every write that was acknowledged before the call. */
   public enum OffsetKind {
     END,
     /** The first change at or after the timestamp, or the end. */
     AT_TIME,
     /** The first change after the timestamp, once no change up to it can be added. */
-    AS_OF_TIME
+    AS_OF_TIME,
+    /** The end offset in a cut, whose number the request has in the place of a timestamp. */
+    CUT
   }
 
   /** The outcome for one bucket. */
@@ -27,6 +34,10 @@ public final class StreamRpcs {
     IN_FUTURE,
     /** The leader cannot tell yet whether its timestamps resolve the time rightly. */
     UNVERIFIED,
+    /** A transaction that may be in the cut is still unresolved. */
+    CUT_BLOCKED,
+    /** The bucket has no offset for that cut. A later cut can succeed. */
+    CUT_INVALID,
     NOT_LEADER,
     UNKNOWN_BUCKET
   }
@@ -46,6 +57,7 @@ public final class StreamRpcs {
    *
    * @param lastReplacingEpoch a position from before this epoch is valid only by its term
    * @param term the id of the term that wrote the change before the offset, or a placeholder
+   * @param blocker for {@link Outcome#CUT_BLOCKED}, the transaction and its coordinator
    */
   public record BucketOffsets(
       int bucket,
@@ -58,7 +70,7 @@ public final class StreamRpcs {
       long epochStartOffset,
       int lastReplacingEpoch,
       int term,
-      List<UnreliableTimes.Range> unreliableTimes) {}
+List<UnreliableTimes.Range> unreliableTimes, long cutNumber, @Nullable String blocker) {}
 
   public record OffsetResponse(List<BucketOffsets> buckets) {}
 

@@ -1,5 +1,10 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.server.bucket.transaction.CutOutcome;
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
+import io.lodestar.core.stream.StreamRpcs;
+import io.lodestar.server.bucket.transaction.TransactionTable;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
@@ -175,6 +180,22 @@ final class BucketChangelog implements Changelog {
                 callback.accept(NOT_LEADER);
               }
             });
+  }
+
+  @Override
+  public long getCutNumber() {
+    TransactionTable transactions = bucket.getTransactionTable();
+    return transactions.hasEverPrepared() ? transactions.getCutNumber() : StreamRpcs.NO_CUT_NUMBER;
+  }
+
+  @Override
+  public void recordCut(long cutNumber, Consumer<CutOutcome> callback) {
+    LeaderTransactions transactions = isDropped() ? null : bucket.openTransactions();
+    if (transactions == null) {
+      callback.accept(new CutOutcome.NotLeader());
+    } else {
+      transactions.recordCut(cutNumber, callback);
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.server.bucket.transaction.CutOutcome;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
@@ -136,6 +138,12 @@ public interface Changelog {
    * #NOT_LEADER}.
    */
   void confirmEndOffset(LongConsumer callback);
+
+  /** Returns the committed cut number, or {@code StreamRpcs.NO_CUT_NUMBER}. */
+  long getCutNumber();
+
+  /** Moves the bucket past a cut, and gives its end offset in that cut. */
+  void recordCut(long cutNumber, Consumer<CutOutcome> callback);
 
   /**
    * Gives the offset of the first applied change whose timestamp is at least {@code

@@ -1,5 +1,8 @@
 package io.lodestar.server.monitoring;
 
+import io.lodestar.server.bucket.transaction.TransactionMetrics;
+import io.lodestar.server.bucket.transaction.TransactionSummary;
+
 import io.lodestar.core.admin.BucketHealth;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;

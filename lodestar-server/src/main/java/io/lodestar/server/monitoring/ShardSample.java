@@ -1,5 +1,8 @@
 package io.lodestar.server.monitoring;
 
+import io.lodestar.server.bucket.transaction.TransactionMetrics;
+import io.lodestar.server.bucket.transaction.TransactionSummary;
+
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.trace.RequestStage;
 import io.lodestar.server.bucket.RequestMetrics;

@@ -1,5 +1,7 @@
 package io.lodestar.server.monitoring;
 
+import io.lodestar.server.transaction.TransactionAdminService;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.metadata.NodeInfo;

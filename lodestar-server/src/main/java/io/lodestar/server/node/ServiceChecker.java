@@ -1,5 +1,8 @@
 package io.lodestar.server.node;
 
+import io.lodestar.server.transaction.TransactionAdminService;
+import io.lodestar.server.bucket.transaction.TransactionSummary;
+
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.HistoryLagMeter;

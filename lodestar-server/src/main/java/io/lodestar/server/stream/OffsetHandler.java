@@ -1,5 +1,7 @@
 package io.lodestar.server.stream;
 
+import io.lodestar.server.bucket.transaction.CutOutcome;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.history.TermLog;
@@ -58,8 +60,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                 0,
                 0,
                 0,
-                TermLog.UNKNOWN,
-                List.of()));
+TermLog.UNKNOWN, List.of(), StreamRpcs.NO_CUT_NUMBER, null));
       } else {
         // A writer verifies its epochs by the end offsets, which its results reveal anyway.
         String name = changelog.getTable().name();
@@ -80,7 +81,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         offset ->
             answer.complete(
                 termOffset != null && offset >= 0
-                    ? describe(changelog, Outcome.FOUND, offset, termOffset)
+                    ? describe(changelog, Outcome.FOUND, offset, termOffset, null)
                     : describeOffset(changelog, offset));
     if (changelog.isBlockedByHistory()) {
       reply.accept(Changelog.NOT_LEADER);
@@ -89,6 +90,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
     long timestampMicros = request.timestampMicros();
     switch (request.kind()) {
       case END -> changelog.confirmEndOffset(reply);
+      case CUT -> recordCut(changelog, timestampMicros, answer);
       case AT_TIME ->
           changelog.confirmEndOffset(
               endOffset -> {
@@ -119,6 +121,20 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                 }
               });
     }
+  }
+
+  private static void recordCut(
+      Changelog changelog, long cutNumber, CompletableFuture<BucketOffsets> answer) {
+    changelog.recordCut(
+        cutNumber,
+        outcome ->
+            answer.complete(
+                switch (outcome) {
+                  case CutOutcome.Recorded(long offset) -> describe(changelog, Outcome.FOUND, offset);
+                  case CutOutcome.Blocked(String blocker) -> describe(changelog, Outcome.CUT_BLOCKED, 0, 0, blocker);
+                  case CutOutcome.Invalid _ -> describe(changelog, Outcome.CUT_INVALID, 0);
+                  case CutOutcome.NotLeader _ -> describe(changelog, Outcome.NOT_LEADER, 0);
+                }));
   }
 
   private static void findOffsetAt(
@@ -169,7 +185,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
   }
 
   private static BucketOffsets describe(Changelog changelog, Outcome outcome, long offset) {
-    return describe(changelog, outcome, offset, offset);
+    return describe(changelog, outcome, offset, offset, null);
   }
 
   private static int findTerm(Changelog changelog, long offset) {
@@ -179,7 +195,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
   }
 
   private static BucketOffsets describe(
-      Changelog changelog, Outcome outcome, long offset, long termOffset) {
+      Changelog changelog, Outcome outcome, long offset, long termOffset, @Nullable String blocker) {
     return new BucketOffsets(
         changelog.getBucket(),
         outcome,
@@ -190,7 +206,6 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         changelog.getEpoch().number(),
         changelog.getEpoch().commonEndOffset(),
         changelog.getEpoch().lastReplacingNumber(),
-        findTerm(changelog, termOffset),
-        changelog.getUnreliableTimes().confirmRegression().ranges());
+findTerm(changelog, termOffset), changelog.getUnreliableTimes().confirmRegression().ranges(), changelog.getCutNumber(), blocker);
   }
 }

@@ -1,5 +1,8 @@
 package io.lodestar.testkit.stream;
 
+import io.lodestar.server.bucket.transaction.CutOutcome;
+import io.lodestar.core.stream.StreamRpcs;
+
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeWriter;
@@ -167,6 +170,16 @@ final class FakeChangelog implements Changelog {
       }
     }
     readExecutor.execute(() -> callback.accept(result));
+  }
+
+  @Override
+  public long getCutNumber() {
+    return StreamRpcs.NO_CUT_NUMBER;
+  }
+
+  @Override
+  public void recordCut(long cutNumber, Consumer<CutOutcome> callback) {
+    throw new UnsupportedOperationException("the fake changelog has no transactions");
   }
 
   @Override

@@ -225,7 +225,7 @@ public final class OffsetFinder {
                 toPosition(answers, answer -> cold.getOrDefault(answer.bucket(), answer.offset())));
   }
 
-  private TablePosition toPosition(
+  TablePosition toPosition(
       Map<Integer, BucketOffsets> answers, Function<BucketOffsets, Long> getOffset) {
     return TablePosition.of(
             table.getInfo().uuid(),

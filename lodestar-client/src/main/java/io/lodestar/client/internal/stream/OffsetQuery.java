@@ -159,8 +159,8 @@ final class OffsetQuery {
     List<Integer> remaining = new ArrayList<>();
     for (BucketOffsets answer : response.buckets()) {
       switch (answer.outcome()) {
-        case FOUND, IN_HISTORY, IN_FUTURE -> answers.put(answer.bucket(), answer);
-        case UNVERIFIED -> {
+        case FOUND, IN_HISTORY, IN_FUTURE, CUT_INVALID -> answers.put(answer.bucket(), answer);
+        case UNVERIFIED, CUT_BLOCKED -> {
           answers.put(answer.bucket(), answer);
           remaining.add(answer.bucket());
         }

@@ -8,8 +8,8 @@ public sealed interface CutOutcome {
   /** No offset of this bucket is known to be in the cut. A later cut can succeed. */
   record Invalid() implements CutOutcome {}
 
-  /** The attempt was still unresolved at the request's deadline. */
-  record Blocked(AttemptId attempt) implements CutOutcome {}
+  /** The transaction that {@code blocker} describes is still unresolved. The request may repeat. */
+  record Blocked(String blocker) implements CutOutcome {}
 
   record NotLeader() implements CutOutcome {}
 }

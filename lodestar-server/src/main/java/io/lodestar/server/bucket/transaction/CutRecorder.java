@@ -1,5 +1,9 @@
 package io.lodestar.server.bucket.transaction;
 
+import java.util.LinkedHashSet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +25,9 @@ final class CutRecorder {
   /** Each advance delays some resolutions, so a bucket with prepares allows few. */
   private static final long MIN_ADVANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Shorter than a client's call, which therefore learns what blocks it. */
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private static final int MAX_RECORDED_RANGE_COUNT = 16;
 
   /** The cuts from {@code start} to just before {@code end} have this end offset. */
@@ -34,7 +41,7 @@ final class CutRecorder {
   private final List<Request> requests = new ArrayList<>(0);
 
   /** The requests whose answers wait for an entry. */
-  private final Set<Request> answeredRequests = Sets.newIdentityHashSet();
+  private final Set<Request> answeredRequests = new LinkedHashSet<>(0);
 
   private long cutNumber;
   private long resolvedCutNumber;
@@ -90,8 +97,13 @@ final class CutRecorder {
     return true;
   }
 
-  void addRequest(long number, long deadlineNanos, Consumer<CutOutcome> callback) {
-    requests.add(new Request(number, deadlineNanos, callback));
+  void addRequest(long number, Consumer<CutOutcome> callback) {
+    // Real numbers grow far more slowly than this limit, so no request can use them up.
+    checkArgument(
+        number >= 0 && number <= Math.max(cutNumber, scope.context().readTimeMicros()),
+        "cutNumber=%s is out of range",
+        number);
+    requests.add(new Request(number, scope.getNanoTime() + REQUEST_TIMEOUT_NANOS, callback));
   }
 
   /** Called while an entry is filled, which then proves the answers. */
@@ -140,7 +152,7 @@ final class CutRecorder {
     }
     for (Participation participation : participations) {
       if (participation.holdsRows() && participation.cutNumber <= number) {
-        return new CutOutcome.Blocked(participation.attempt);
+        return new CutOutcome.Blocked("transaction " + participation.attempt + ", whose coordinator is bucket " + TransactionInspector.formatBucket(scope.getRouter().getMetadata(), participation.attempt.groupId()));
       }
     }
     return number < resolvedCutNumber

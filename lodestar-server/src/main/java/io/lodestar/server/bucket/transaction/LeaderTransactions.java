@@ -80,8 +80,8 @@ public final class LeaderTransactions {
   }
 
   /** Moves the bucket past cut {@code cutNumber}, and gives its end offset in that cut. */
-  public void recordCut(long cutNumber, long timeoutNanos, Consumer<CutOutcome> callback) {
-    participant.getCuts().addRequest(cutNumber, scope.getNanoTime() + timeoutNanos, callback);
+  public void recordCut(long cutNumber, Consumer<CutOutcome> callback) {
+    participant.getCuts().addRequest(cutNumber, callback);
     requestEntry();
     startSweeping();
   }

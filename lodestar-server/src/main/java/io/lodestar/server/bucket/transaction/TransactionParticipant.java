@@ -1,5 +1,7 @@
 package io.lodestar.server.bucket.transaction;
 
+import io.lodestar.core.admin.NodeState;
+
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.metadata.GroupIds;

@@ -72,7 +72,7 @@ public final class TransactionTable implements BucketStateModule {
     return incompleteAttempts;
   }
 
-  long getCutNumber() {
+  public long getCutNumber() {
     return cutNumber;
   }
 

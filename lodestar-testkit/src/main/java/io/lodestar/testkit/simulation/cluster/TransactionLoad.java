@@ -1,5 +1,10 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import io.lodestar.client.internal.stream.CutFinder;
+import java.util.Map;
+import java.util.TreeMap;
+
+import io.lodestar.testkit.transaction.TransactionEvent.StockCut;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -40,7 +45,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends transactions, plain writes and lookups to a few rows of two tables, and records them. Some
+ * Sends transactions, plain writes, lookups and cuts to a few rows of two tables, and records them. Some
  * transactions are baskets, which move units from the first table to an order in the second. Some
  * also write to a third table, which the run may drop, and whose operations are not recorded.
  */
@@ -111,6 +116,7 @@ public final class TransactionLoad {
     submit(clients.getLast(), createRequest(listRestocks(), /* isKeyed= */ false));
     awaitCalls();
     scheduleRequest();
+    scheduleCut();
   }
 
   public List<TransactionEvent> getEvents() {
@@ -139,7 +145,7 @@ public final class TransactionLoad {
         () -> clients.stream().allMatch(client -> client.calls().isEmpty()));
   }
 
-  /** Repeats some keyed transactions, and then writes every row in one, which no lock may delay. */
+  /** Repeats some keyed transactions, and requests a cut, which must succeed. */
   public void submitFinalRequests() {
     Client client = startClient(Duration.ofSeconds(60), CHECKED_TABLE_COUNT);
     clients.add(client);
@@ -147,6 +153,7 @@ public final class TransactionLoad {
         .filter(request -> request.checkedCount() == request.operations().size())
         .filter(_ -> random.nextInt(4) == 0)
         .forEach(request -> submit(client, request));
+    await(requestCut(client, 0, CHECKED_TABLE_COUNT));
     awaitCalls();
   }
 
@@ -224,6 +231,36 @@ public final class TransactionLoad {
             scheduleRequest();
           }
         });
+  }
+
+  private void scheduleCut() {
+    simulation.schedule(
+        Duration.ofMillis(random.nextInt(600)),
+        () -> {
+          if (!isStopped) {
+            int firstIndex = random.nextInt(4) == 0 ? 1 : 0;
+            int endIndex = firstIndex == 0 && random.nextInt(4) == 0 ? 1 : CHECKED_TABLE_COUNT;
+            requestCut(clients.get(random.nextInt(clients.size())), firstIndex, endIndex)
+                .exceptionally(
+                    failure -> {
+                      RecordingClient.checkFailure(simulation, failure, Set.of(ErrorCode.UNAVAILABLE));
+                      return null;
+                    });
+            scheduleCut();
+          }
+        });
+  }
+
+  private CompletableFuture<@Nullable Void> requestCut(Client client, int firstIndex, int endIndex) {
+    long startNanos = simulation.getNanoTime();
+    List<Table> tables = client.tables().subList(firstIndex, endIndex);
+    return CutFinder.findCut(tables.stream().map(ClientInternals::getContext).toList())
+        .thenAccept(
+            positions -> {
+              Map<Integer, Map<Integer, Long>> endOffsets = new TreeMap<>();
+              positions.forEach(position -> endOffsets.put(firstIndex + endOffsets.size(), position.getOffsets()));
+              events.add(new StockCut(startNanos, endOffsets));
+            });
   }
 
   private void submitRandomRequest(Client client) {

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
@@ -246,8 +247,15 @@ final class TransactionRun {
 
   private Optional<Bucket> findUnfinishedBucket() {
     return streamBuckets()
-        .filter(bucket -> bucket.getTransactionTable().hasUnfinishedAttempts())
+        .filter(TransactionRun::hasUnfinishedTransaction)
         .findFirst();
+  }
+
+  /** The transaction of a killed client may still be retried, with nothing in any log. */
+  private static boolean hasUnfinishedTransaction(Bucket bucket) {
+    LeaderTransactions leader = bucket.findTransactions();
+    return bucket.getTransactionTable().hasUnfinishedAttempts()
+        || (leader != null && leader.getInspector().summarizeTransactions().coordinatedCount() > 0);
   }
 
   private Stream<Shard> streamShards() {

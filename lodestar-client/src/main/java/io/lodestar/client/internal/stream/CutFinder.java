@@ -1,0 +1,115 @@
+package io.lodestar.client.internal.stream;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.core.runtime.EventLoop;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.lodestar.client.LodestarException;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import io.lodestar.core.stream.StreamRpcs;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.stream.TablePosition;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
+import io.lodestar.core.stream.StreamRpcs.OffsetKind;
+import io.lodestar.core.stream.StreamRpcs.Outcome;
+
+/**
+ * Finds a cut: a position in each of some tables that has every transaction whole or not at all,
+ * and every write that was acknowledged before the call. See docs/formats/transactions.md.
+ */
+public final class CutFinder {
+  private final List<TableContext> tables;
+  private final EventLoop loop;
+  private final Duration timeout;
+  private final long deadlineNanos;
+
+  private CutFinder(List<TableContext> tables) {
+    this.tables = List.copyOf(tables);
+    loop = tables.get(0).getClient().getLoop();
+    timeout = tables.get(0).getClient().getConfig().requestTimeout();
+    deadlineNanos = loop.getNanoTime() + timeout.toNanos();
+  }
+
+  /**
+   * Returns the exclusive end offsets of each of {@code tables}, which one client has opened. It may
+   * be called from any thread, and its future fails with {@link LodestarException}.
+   */
+  public static CompletableFuture<List<TablePosition>> findCut(List<TableContext> tables) {
+    return tables.isEmpty() ? completedFuture(List.of()) : new CutFinder(tables).startAttempt();
+  }
+
+  private CompletableFuture<List<TablePosition>> startAttempt() {
+    return queryTables(OffsetKind.END, 0)
+        .thenCompose(
+            ends -> {
+              long cutNumber = streamAnswers(ends).mapToLong(BucketOffsets::cutNumber).max().orElseThrow();
+              // A bucket applies its part of a transaction in one entry.
+              return cutNumber == StreamRpcs.NO_CUT_NUMBER || streamAnswers(ends).count() == 1
+                  ? completedFuture(toPositions(ends))
+                  : queryTables(OffsetKind.CUT, cutNumber).thenCompose(this::finishAttempt);
+            });
+  }
+
+  private CompletableFuture<List<TablePosition>> finishAttempt(
+      List<SortedMap<Integer, BucketOffsets>> answers) {
+    if (streamAnswers(answers).allMatch(answer -> answer.outcome() == Outcome.FOUND)) {
+      return completedFuture(toPositions(answers));
+    } else if (deadlineNanos - loop.getNanoTime() > 0) {
+      return startAttempt();
+    }
+    throw newTimeoutException("slow transactions have invalidated each attempt");
+  }
+
+  private CompletableFuture<List<SortedMap<Integer, BucketOffsets>>> queryTables(
+      OffsetKind kind, long cutNumber) {
+    Duration remaining = Duration.ofNanos(deadlineNanos - loop.getNanoTime());
+    List<CompletableFuture<SortedMap<Integer, BucketOffsets>>> queries = new ArrayList<>();
+    for (TableContext table : tables) {
+      List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
+      queries.add(
+          OffsetQuery.run(table, buckets, kind, cutNumber, remaining)
+              .thenApply(answers -> checkAnswers(table, buckets, answers)));
+    }
+    return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> queries.stream().map(CompletableFuture::join).toList());
+  }
+
+  private SortedMap<Integer, BucketOffsets> checkAnswers(
+      TableContext table, List<Integer> buckets, SortedMap<Integer, BucketOffsets> answers) {
+    for (int bucket : buckets) {
+      BucketOffsets answer = answers.get(bucket);
+      if (answer == null) {
+        throw OffsetFinder.newNoLeaderException(table, bucket, timeout.toMillis());
+      } else if (answer.outcome() == Outcome.CUT_BLOCKED) {
+        throw newTimeoutException(
+            String.format(
+                "bucket %d of table '%s' waits for %s",
+                bucket, table.getInfo().name(), answer.blocker()));
+      }
+    }
+    return answers;
+  }
+
+  private LodestarException newTimeoutException(String reason) {
+    return new LodestarException(
+        ErrorCode.UNAVAILABLE, "no cut was found within " + timeout.toMillis() + " ms: " + reason);
+  }
+
+  private List<TablePosition> toPositions(List<SortedMap<Integer, BucketOffsets>> answers) {
+    return IntStream.range(0, tables.size())
+        .mapToObj(
+            index ->
+                new OffsetFinder(tables.get(index)).toPosition(answers.get(index), BucketOffsets::offset))
+        .toList();
+  }
+
+  private static Stream<BucketOffsets> streamAnswers(List<SortedMap<Integer, BucketOffsets>> answers) {
+    return answers.stream().flatMap(table -> table.values().stream());
+  }
+}
