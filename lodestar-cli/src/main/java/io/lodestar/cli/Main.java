@@ -1,6 +1,5 @@
 package io.lodestar.cli;
 
-import io.lodestar.cli.data.TransactionCommand;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import io.lodestar.cli.data.GetCommand;
 import io.lodestar.cli.data.ReadersCommand;
 import io.lodestar.cli.data.ScanCommand;
 import io.lodestar.cli.data.TableCommand;
+import io.lodestar.cli.data.TransactionCommand;
 import io.lodestar.cli.data.WriteCommand;
 import io.lodestar.cli.kafka.KafkaGatewayCommand;
 import io.lodestar.cli.load.ImportCommand;

@@ -1,24 +1,24 @@
 package io.lodestar.cli.data;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
+import io.lodestar.cli.ClientOptions;
+import io.lodestar.cli.ExitCodes;
+import io.lodestar.cli.output.OutputOptions;
+import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.client.Lodestar;
 import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.transaction.TransactionAdmin;
+import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
+import io.lodestar.core.units.Units;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import io.lodestar.client.Lodestar;
-import io.lodestar.client.internal.transaction.TransactionAdmin;
-import io.lodestar.core.units.Units;
-
-import static io.lodestar.client.internal.ClientInternals.getContext;
-import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.lodestar.cli.ClientOptions;
-import io.lodestar.cli.ExitCodes;
-import io.lodestar.cli.output.OutputOptions;
-import io.lodestar.cli.output.ResultPrinter;
 
 /** {@code lodestar transaction}. */
 @Command(
@@ -36,7 +36,9 @@ public final class TransactionCommand {
     boolean isAbort;
   }
 
-  @Command(name = "list", description = "Prints one line for each role of a bucket in a transaction.")
+  @Command(
+      name = "list",
+      description = "Prints one line for each role of a bucket in a transaction.")
   int listTransactions(
       @Option(
               names = "--min-age",

@@ -34,11 +34,15 @@ public final class EncodedTransaction {
   /** The fingerprint for a key that the client has generated, and that nobody else can repeat. */
   public static final long UNCHECKED_FINGERPRINT = 2;
 
+  /** Follows the index of an operation in the rejection of a transaction on a dropped table. */
+  public static final String DROPPED_ERROR = "the table was dropped";
+
   /** A valid single operation of {@link OperationWriter}, for the schema of {@code table}. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Element(TableInfo table, byte[] operation) {}
 
   private final List<Element> elements;
+  private final long[] bucketKeyHashes;
   private final int[] buckets;
 
   /** By group id, the indexes of a part's operations. */
@@ -50,6 +54,7 @@ public final class EncodedTransaction {
   public EncodedTransaction(List<Element> elements) {
     checkOperationCount(elements.size());
     this.elements = List.copyOf(elements);
+    bucketKeyHashes = new long[elements.size()];
     buckets = new int[elements.size()];
     int capacity = 0;
     for (int index = 0; index < buckets.length; index++) {
@@ -57,9 +62,8 @@ public final class EncodedTransaction {
       byte[] operation = elements.get(index).operation();
       checkArgument(
           operation[0] < OperationWriter.BATCH, "ops[%s]: expected a single operation", index);
-      buckets[index] =
-          Schema.getBucket(
-              OperationWriter.hashBucketKey(table.schema(), operation, 0), table.bucketCount());
+      bucketKeyHashes[index] = OperationWriter.hashBucketKey(table.schema(), operation, 0);
+      buckets[index] = Schema.getBucket(bucketKeyHashes[index], table.bucketCount());
       parts
           .computeIfAbsent(table.getGroupId(buckets[index]), unused -> new ArrayList<>(2))
           .add(index);
@@ -94,24 +98,23 @@ public final class EncodedTransaction {
   }
 
   /**
-   * Returns the index of an operation whose bucket coordinates, and remembers the key. The choice
-   * is the same for every repetition, and spreads the transactions on one popular row.
+   * Returns the index of the operation whose bucket coordinates, and remembers the key. The choice
+   * spreads the transactions on one popular row. It depends on no table id, so a repetition finds
+   * the key even after another of its tables was restored.
    */
   public int selectCoordinator(KeyIdentity key) {
     long maxWeight = Long.MIN_VALUE;
-    int operationIndex = 0;
-    for (Map.Entry<Long, List<Integer>> part : parts.entrySet()) {
+    int selectedIndex = 0;
+    for (int index = 0; index < bucketKeyHashes.length; index++) {
       // The key's id depends on the interface, and only its time does not.
       long weight =
-          Hashing.murmur3_128()
-              .hashLong(part.getKey() * 0x9E3779B9L + key.creationMillis())
-              .asLong();
-      if (weight >= maxWeight) {
+          Hashing.murmur3_128().hashLong(bucketKeyHashes[index] + key.creationMillis()).asLong();
+      if (weight > maxWeight) {
         maxWeight = weight;
-        operationIndex = part.getValue().get(0);
+        selectedIndex = index;
       }
     }
-    return operationIndex;
+    return selectedIndex;
   }
 
   /** Like {@link WriteFingerprints#computeFingerprint}, for the whole transaction. */

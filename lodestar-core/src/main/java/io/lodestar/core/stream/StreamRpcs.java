@@ -1,13 +1,12 @@
 package io.lodestar.core.stream;
 
-import org.jspecify.annotations.Nullable;
-
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that find offsets, served by the endpoint of the shard that leads a bucket. */
 public final class StreamRpcs {
@@ -70,7 +69,9 @@ public final class StreamRpcs {
       long epochStartOffset,
       int lastReplacingEpoch,
       int term,
-List<UnreliableTimes.Range> unreliableTimes, long cutNumber, @Nullable String blocker) {}
+      List<UnreliableTimes.Range> unreliableTimes,
+      long cutNumber,
+      @Nullable String blocker) {}
 
   public record OffsetResponse(List<BucketOffsets> buckets) {}
 

@@ -1,17 +1,16 @@
 package io.lodestar.server.bucket;
 
-import io.lodestar.server.bucket.transaction.CutOutcome;
-import io.lodestar.server.bucket.transaction.LeaderTransactions;
-import io.lodestar.core.stream.StreamRpcs;
-import io.lodestar.server.bucket.transaction.TransactionTable;
-
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.server.bucket.epoch.Epoch;
+import io.lodestar.server.bucket.transaction.CutOutcome;
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
+import io.lodestar.server.bucket.transaction.TransactionTable;
 import io.lodestar.server.clock.ClusterClock;
 import java.util.List;
 import java.util.function.Consumer;

@@ -119,13 +119,26 @@ public final class StatusBuilder {
                   service -> service.conditions().contains(Condition.CONTROLLER_REPLICA_UNREADY))
               .filter(node -> metadata.controller().replicas().contains(node.node().id())));
     }
-    boolean hasDoubts = filterNodes(nodes, service -> service.conditions().contains(Condition.TRANSACTION_IN_DOUBT)).findAny().isPresent();
+    boolean hasDoubts =
+        filterNodes(nodes, service -> service.conditions().contains(Condition.TRANSACTION_IN_DOUBT))
+            .findAny()
+            .isPresent();
     addNodeProblem(
         problems,
         Kind.TRANSACTIONS_BLOCKED,
-        (hasDoubts ? "Transactions are in doubt or incomplete after a declared loss" : "Transactions have held rows for over 10 s")
+        (hasDoubts
+                ? "Transactions are in doubt or incomplete after a declared loss"
+                : "Transactions have held rows for over 10 s")
             + ", which can block writes and cuts; see 'lodestar transaction list'",
-        filterNodes(nodes, service -> service.conditions().contains(hasDoubts ? Condition.TRANSACTION_IN_DOUBT : Condition.TRANSACTION_OVERDUE)));
+        filterNodes(
+            nodes,
+            service ->
+                service
+                    .conditions()
+                    .contains(
+                        hasDoubts
+                            ? Condition.TRANSACTION_IN_DOUBT
+                            : Condition.TRANSACTION_OVERDUE)));
     addBlobStoreProblem(problems);
     addHistoryProblem(problems);
     addBucketProblem(

@@ -1,8 +1,5 @@
 package io.lodestar.server.monitoring;
 
-import io.lodestar.server.bucket.transaction.TransactionMetrics;
-import io.lodestar.server.bucket.transaction.TransactionSummary;
-
 import io.lodestar.core.admin.BucketHealth;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
@@ -16,6 +13,8 @@ import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.trace.RequestStage;
 import io.lodestar.history.blob.RequestCount;
 import io.lodestar.server.bucket.RequestMetrics;
+import io.lodestar.server.bucket.transaction.TransactionMetrics;
+import io.lodestar.server.bucket.transaction.TransactionSummary;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.history.commit.MaintenanceTotals;
 import io.lodestar.server.monitoring.ShardSample.BucketSample;
@@ -144,9 +143,13 @@ final class NodeMetrics {
     var events =
         CounterSnapshot.builder()
             .name(PREFIX + "transaction_events")
-            .help("Outcomes of the transactions that this node coordinates, and what delayed them.");
+            .help(
+                "Outcomes of the transactions that this node coordinates, and what delayed them.");
     for (TransactionMetrics.Event event : TransactionMetrics.Event.values()) {
-      long count = shards.stream().mapToLong(shard -> shard.transactionEvents().getOrDefault(event, 0L)).sum();
+      long count =
+          shards.stream()
+              .mapToLong(shard -> shard.transactionEvents().getOrDefault(event, 0L))
+              .sum();
       events.dataPoint(
           CounterDataPointSnapshot.builder()
               .value((double) count)
@@ -155,11 +158,25 @@ final class NodeMetrics {
     }
     metrics.metricSnapshot(events.build());
     TransactionSummary total =
-        shards.stream().map(ShardSample::transactions).reduce(TransactionSummary.EMPTY, TransactionSummary::add);
-    addGauge("transactions_pending", "Unfinished transactions that this node coordinates.", (double) total.coordinatedCount());
-    addGauge("transaction_prepares", "Parts of transactions that hold rows in this node's leaders.", (double) total.preparedCount());
-    addGauge("transaction_prepare_age_seconds", "Age of the oldest of those parts.", total.maxPrepareAgeNanos() / 1e9);
-    addGauge("transaction_parts_in_doubt", "Parts of transactions that only an operator can end.", (double) total.unresolvedCount());
+        shards.stream()
+            .map(ShardSample::transactions)
+            .reduce(TransactionSummary.EMPTY, TransactionSummary::add);
+    addGauge(
+        "transactions_pending",
+        "Unfinished transactions that this node coordinates.",
+        (double) total.coordinatedCount());
+    addGauge(
+        "transaction_prepares",
+        "Parts of transactions that hold rows in this node's leaders.",
+        (double) total.preparedCount());
+    addGauge(
+        "transaction_prepare_age_seconds",
+        "Age of the oldest of those parts.",
+        total.maxPrepareAgeNanos() / 1e9);
+    addGauge(
+        "transaction_parts_in_doubt",
+        "Parts of transactions that only an operator can end.",
+        (double) total.unresolvedCount());
   }
 
   void addMemoryMetrics(MemoryBudget memory) {

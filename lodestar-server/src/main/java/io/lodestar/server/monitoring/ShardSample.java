@@ -1,11 +1,10 @@
 package io.lodestar.server.monitoring;
 
-import io.lodestar.server.bucket.transaction.TransactionMetrics;
-import io.lodestar.server.bucket.transaction.TransactionSummary;
-
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.trace.RequestStage;
 import io.lodestar.server.bucket.RequestMetrics;
+import io.lodestar.server.bucket.transaction.TransactionMetrics;
+import io.lodestar.server.bucket.transaction.TransactionSummary;
 import io.lodestar.storage.index.IndexStatistics;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.lodestar.server.monitoring;
 
-import io.lodestar.server.transaction.TransactionAdminService;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.metadata.NodeInfo;
@@ -11,6 +9,7 @@ import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.monitoring.ShardSample.BucketSample;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.server.transaction.TransactionAdminService;
 import io.lodestar.storage.index.BucketIndex;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -108,8 +107,8 @@ final class ShardSampler {
         shard.getWal().getStallNanos(),
         shard.getReplicaHost().getBacklogBytes(),
         shard.getIndex().getStatistics(),
-TransactionAdminService.summarizeShard(shard),
-shard.getTransactions().getMetrics().copyCounts(),
+        TransactionAdminService.summarizeShard(shard),
+        shard.getTransactions().getMetrics().copyCounts(),
         buckets);
   }
 

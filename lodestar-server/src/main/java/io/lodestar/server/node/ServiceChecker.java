@@ -1,14 +1,13 @@
 package io.lodestar.server.node;
 
-import io.lodestar.server.transaction.TransactionAdminService;
-import io.lodestar.server.bucket.transaction.TransactionSummary;
-
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.HistoryLagMeter;
+import io.lodestar.server.bucket.transaction.TransactionSummary;
 import io.lodestar.server.controller.ServiceReport;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.server.transaction.TransactionAdminService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -1,7 +1,5 @@
 package io.lodestar.server.stream;
 
-import io.lodestar.server.bucket.transaction.CutOutcome;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.history.TermLog;
@@ -19,6 +17,7 @@ import io.lodestar.core.stream.StreamRpcs.OffsetRequest;
 import io.lodestar.core.stream.StreamRpcs.OffsetResponse;
 import io.lodestar.core.stream.StreamRpcs.Outcome;
 import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.bucket.transaction.CutOutcome;
 import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +59,10 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                 0,
                 0,
                 0,
-TermLog.UNKNOWN, List.of(), StreamRpcs.NO_CUT_NUMBER, null));
+                TermLog.UNKNOWN,
+                List.of(),
+                StreamRpcs.NO_CUT_NUMBER,
+                null));
       } else {
         // A writer verifies its epochs by the end offsets, which its results reveal anyway.
         String name = changelog.getTable().name();
@@ -130,8 +132,10 @@ TermLog.UNKNOWN, List.of(), StreamRpcs.NO_CUT_NUMBER, null));
         outcome ->
             answer.complete(
                 switch (outcome) {
-                  case CutOutcome.Recorded(long offset) -> describe(changelog, Outcome.FOUND, offset);
-                  case CutOutcome.Blocked(String blocker) -> describe(changelog, Outcome.CUT_BLOCKED, 0, 0, blocker);
+                  case CutOutcome.Recorded(long offset) ->
+                      describe(changelog, Outcome.FOUND, offset);
+                  case CutOutcome.Blocked(String blocker) ->
+                      describe(changelog, Outcome.CUT_BLOCKED, 0, 0, blocker);
                   case CutOutcome.Invalid _ -> describe(changelog, Outcome.CUT_INVALID, 0);
                   case CutOutcome.NotLeader _ -> describe(changelog, Outcome.NOT_LEADER, 0);
                 }));
@@ -195,7 +199,11 @@ TermLog.UNKNOWN, List.of(), StreamRpcs.NO_CUT_NUMBER, null));
   }
 
   private static BucketOffsets describe(
-      Changelog changelog, Outcome outcome, long offset, long termOffset, @Nullable String blocker) {
+      Changelog changelog,
+      Outcome outcome,
+      long offset,
+      long termOffset,
+      @Nullable String blocker) {
     return new BucketOffsets(
         changelog.getBucket(),
         outcome,
@@ -206,6 +214,9 @@ TermLog.UNKNOWN, List.of(), StreamRpcs.NO_CUT_NUMBER, null));
         changelog.getEpoch().number(),
         changelog.getEpoch().commonEndOffset(),
         changelog.getEpoch().lastReplacingNumber(),
-findTerm(changelog, termOffset), changelog.getUnreliableTimes().confirmRegression().ranges(), changelog.getCutNumber(), blocker);
+        findTerm(changelog, termOffset),
+        changelog.getUnreliableTimes().confirmRegression().ranges(),
+        changelog.getCutNumber(),
+        blocker);
   }
 }

@@ -1,8 +1,5 @@
 package io.lodestar.testkit.stream;
 
-import io.lodestar.server.bucket.transaction.CutOutcome;
-import io.lodestar.core.stream.StreamRpcs;
-
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeWriter;
@@ -12,10 +9,12 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryGuard;
 import io.lodestar.server.bucket.epoch.Epoch;
+import io.lodestar.server.bucket.transaction.CutOutcome;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.testkit.simulation.Simulation;
 import java.util.ArrayList;

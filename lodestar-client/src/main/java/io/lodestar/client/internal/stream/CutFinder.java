@@ -1,23 +1,23 @@
 package io.lodestar.client.internal.stream;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.lodestar.client.ErrorCode;
-import io.lodestar.core.runtime.EventLoop;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lodestar.client.LodestarException;
-import java.util.SortedMap;
-import java.util.stream.Stream;
-import io.lodestar.core.stream.StreamRpcs;
-import io.lodestar.client.internal.routing.TableContext;
-import io.lodestar.client.stream.TablePosition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
 import io.lodestar.core.stream.StreamRpcs.OffsetKind;
 import io.lodestar.core.stream.StreamRpcs.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds a cut: a position in each of some tables that has every transaction whole or not at all,
@@ -37,8 +37,8 @@ public final class CutFinder {
   }
 
   /**
-   * Returns the exclusive end offsets of each of {@code tables}, which one client has opened. It may
-   * be called from any thread, and its future fails with {@link LodestarException}.
+   * Returns the exclusive end offsets of each of {@code tables}, which one client has opened. It
+   * may be called from any thread, and its future fails with {@link LodestarException}.
    */
   public static CompletableFuture<List<TablePosition>> findCut(List<TableContext> tables) {
     return tables.isEmpty() ? completedFuture(List.of()) : new CutFinder(tables).startAttempt();
@@ -48,7 +48,8 @@ public final class CutFinder {
     return queryTables(OffsetKind.END, 0)
         .thenCompose(
             ends -> {
-              long cutNumber = streamAnswers(ends).mapToLong(BucketOffsets::cutNumber).max().orElseThrow();
+              long cutNumber =
+                  streamAnswers(ends).mapToLong(BucketOffsets::cutNumber).max().orElseThrow();
               // A bucket applies its part of a transaction in one entry.
               return cutNumber == StreamRpcs.NO_CUT_NUMBER || streamAnswers(ends).count() == 1
                   ? completedFuture(toPositions(ends))
@@ -105,11 +106,13 @@ public final class CutFinder {
     return IntStream.range(0, tables.size())
         .mapToObj(
             index ->
-                new OffsetFinder(tables.get(index)).toPosition(answers.get(index), BucketOffsets::offset))
+                new OffsetFinder(tables.get(index))
+                    .toPosition(answers.get(index), BucketOffsets::offset))
         .toList();
   }
 
-  private static Stream<BucketOffsets> streamAnswers(List<SortedMap<Integer, BucketOffsets>> answers) {
+  private static Stream<BucketOffsets> streamAnswers(
+      List<SortedMap<Integer, BucketOffsets>> answers) {
     return answers.stream().flatMap(table -> table.values().stream());
   }
 }

@@ -1,13 +1,11 @@
 package io.lodestar.server.bucket.transaction;
 
-import java.util.LinkedHashSet;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -152,7 +150,12 @@ final class CutRecorder {
     }
     for (Participation participation : participations) {
       if (participation.holdsRows() && participation.cutNumber <= number) {
-        return new CutOutcome.Blocked("transaction " + participation.attempt + ", whose coordinator is bucket " + TransactionInspector.formatBucket(scope.getRouter().getMetadata(), participation.attempt.groupId()));
+        return new CutOutcome.Blocked(
+            "transaction "
+                + participation.attempt
+                + ", whose coordinator is bucket "
+                + TransactionInspector.formatBucket(
+                    scope.getRouter().getMetadata(), participation.attempt.groupId()));
       }
     }
     return number < resolvedCutNumber

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket.transaction;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TransactionRpcs;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.TransactionPart;
 import io.lodestar.core.protocol.WriteRequestBatch;
@@ -126,7 +127,7 @@ public final class LeaderTransactions {
   public void drainForDrop(Runnable callback) {
     onDrained = callback;
     participant.markDropped();
-    coordinator.refuseUndecided(Refusal.UNKNOWN_BUCKET, 0, TransactionCoordinator.DROPPED_ERROR);
+    coordinator.refuseUndecided(Refusal.UNKNOWN_BUCKET, 0, EncodedTransaction.DROPPED_ERROR);
     startSweeping();
     finishDrain();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.TransactionPart;
@@ -47,8 +48,6 @@ import org.slf4j.LoggerFactory;
  * it is decided, so a repetition waits for it.
  */
 final class TransactionCoordinator {
-  static final String DROPPED_ERROR = "the table was dropped";
-
   private static final Logger LOG = LoggerFactory.getLogger(TransactionCoordinator.class);
 
   private static final long REPETITION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -220,7 +219,8 @@ final class TransactionCoordinator {
     ClusterMetadata metadata = scope.getRouter().getMetadata();
     for (int part = 0; part < transaction.groupIds.length; part++) {
       if (metadata.isTableDropped(GroupIds.getTableId(transaction.groupIds[part]))) {
-        failTransaction(transaction, part, WriteStatus.REJECTED, 0, DROPPED_ERROR);
+        failTransaction(
+            transaction, part, WriteStatus.REJECTED, 0, EncodedTransaction.DROPPED_ERROR);
         return;
       }
     }

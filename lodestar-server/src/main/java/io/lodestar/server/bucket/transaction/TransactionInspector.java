@@ -15,7 +15,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a leader's unfinished transactions to operators. */
@@ -42,7 +41,7 @@ public final class TransactionInspector {
     return new TransactionSummary(
         coordinated.size(),
         prepared.size(),
-prepared.stream().mapToLong(part -> nowNanos - part.startNanos).max().orElse(0),
+        prepared.stream().mapToLong(part -> nowNanos - part.startNanos).max().orElse(0),
         participations.stream().filter(part -> part.isInDoubt).count()
             + scope.table().getIncompleteAttempts().size());
   }

@@ -1,10 +1,10 @@
 package io.lodestar.server.bucket.transaction;
 
-import io.lodestar.core.admin.NodeState;
-
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.evaluation.Evaluator;
@@ -516,7 +516,7 @@ final class TransactionParticipant {
 
   private Veto vetoDropped(AttemptId attempt) {
     return new Veto(
-        attempt, scope.groupId(), WriteStatus.REJECTED, 0, TransactionCoordinator.DROPPED_ERROR);
+        attempt, scope.groupId(), WriteStatus.REJECTED, 0, EncodedTransaction.DROPPED_ERROR);
   }
 
   private void sendVote(Participation participation) {

@@ -1,10 +1,5 @@
 package io.lodestar.testkit.simulation.cluster;
 
-import io.lodestar.client.internal.stream.CutFinder;
-import java.util.Map;
-import java.util.TreeMap;
-
-import io.lodestar.testkit.transaction.TransactionEvent.StockCut;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -15,6 +10,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.Transaction;
 import io.lodestar.client.Write;
 import io.lodestar.client.internal.ClientInternals;
+import io.lodestar.client.internal.stream.CutFinder;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
@@ -28,6 +24,7 @@ import io.lodestar.testkit.transaction.StockOperation.Kind;
 import io.lodestar.testkit.transaction.StockTables;
 import io.lodestar.testkit.transaction.TransactionEvent;
 import io.lodestar.testkit.transaction.TransactionEvent.StockChange;
+import io.lodestar.testkit.transaction.TransactionEvent.StockCut;
 import io.lodestar.testkit.transaction.TransactionEvent.StockLookup;
 import io.lodestar.testkit.transaction.TransactionEvent.TransactionAttempt;
 import io.lodestar.testkit.transaction.TransactionGenerator;
@@ -36,8 +33,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -45,9 +44,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends transactions, plain writes, lookups and cuts to a few rows of two tables, and records them. Some
- * transactions are baskets, which move units from the first table to an order in the second. Some
- * also write to a third table, which the run may drop, and whose operations are not recorded.
+ * Sends transactions, plain writes, lookups and cuts to a few rows of two tables, and records them.
+ * Some transactions are baskets, which move units from the first table to an order in the second.
+ * Some also write to a third table, which the run may drop, and whose operations are not recorded.
  */
 public final class TransactionLoad {
   /** {@code meanInterval} is between two requests of all clients together. */
@@ -243,7 +242,8 @@ public final class TransactionLoad {
             requestCut(clients.get(random.nextInt(clients.size())), firstIndex, endIndex)
                 .exceptionally(
                     failure -> {
-                      RecordingClient.checkFailure(simulation, failure, Set.of(ErrorCode.UNAVAILABLE));
+                      RecordingClient.checkFailure(
+                          simulation, failure, Set.of(ErrorCode.UNAVAILABLE));
                       return null;
                     });
             scheduleCut();
@@ -251,14 +251,17 @@ public final class TransactionLoad {
         });
   }
 
-  private CompletableFuture<@Nullable Void> requestCut(Client client, int firstIndex, int endIndex) {
+  private CompletableFuture<@Nullable Void> requestCut(
+      Client client, int firstIndex, int endIndex) {
     long startNanos = simulation.getNanoTime();
     List<Table> tables = client.tables().subList(firstIndex, endIndex);
     return CutFinder.findCut(tables.stream().map(ClientInternals::getContext).toList())
         .thenAccept(
             positions -> {
               Map<Integer, Map<Integer, Long>> endOffsets = new TreeMap<>();
-              positions.forEach(position -> endOffsets.put(firstIndex + endOffsets.size(), position.getOffsets()));
+              positions.forEach(
+                  position ->
+                      endOffsets.put(firstIndex + endOffsets.size(), position.getOffsets()));
               events.add(new StockCut(startNanos, endOffsets));
             });
   }

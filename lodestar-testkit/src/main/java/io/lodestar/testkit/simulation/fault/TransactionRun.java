@@ -1,6 +1,5 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
@@ -246,9 +246,7 @@ final class TransactionRun {
   }
 
   private Optional<Bucket> findUnfinishedBucket() {
-    return streamBuckets()
-        .filter(TransactionRun::hasUnfinishedTransaction)
-        .findFirst();
+    return streamBuckets().filter(TransactionRun::hasUnfinishedTransaction).findFirst();
   }
 
   /** The transaction of a killed client may still be retried, with nothing in any log. */

@@ -87,8 +87,21 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithTransactionsKeepThePromises() {
+    RandomRun.Summary total =
+        LongStream.range(TransactionRun.FIRST_SEED, TransactionRun.FIRST_SEED + 20)
+            .parallel()
+            .mapToObj(RandomRunTest::runSeed)
+            .reduce(RandomRun.Summary::add)
+            .orElseThrow();
+
+    assertThat(total.appliedWriteCount()).as("applied transactions").isGreaterThan(500);
+    assertThat(total.scanCount()).as("cuts").isGreaterThan(50);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
-    for (long seed = 0; seed < 4; seed++) {
+    for (long seed : new long[] {0, 1, 2, 3, TransactionRun.FIRST_SEED}) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
     }
   }

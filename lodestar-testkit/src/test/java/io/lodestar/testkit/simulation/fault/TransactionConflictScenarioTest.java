@@ -1,31 +1,32 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.server.bucket.Bucket;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.lodestar.client.ErrorCode;
-import java.util.List;
-import io.lodestar.client.LodestarException;
-import java.util.Map;
-import io.lodestar.client.Row;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import io.lodestar.client.Table;
-import org.junit.jupiter.api.Test;
-import io.lodestar.client.TransactionResult;
-import io.lodestar.client.Write;
-import io.lodestar.client.WriteResult;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.INITIAL_STOCK;
+import static io.lodestar.testkit.simulation.fault.TransactionScenario.ORDER_ID;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.addStock;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.setStock;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.takeStock;
 import static io.lodestar.testkit.transaction.StockTables.ID;
 import static io.lodestar.testkit.transaction.StockTables.STOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
 import io.lodestar.client.Transaction;
+import io.lodestar.client.TransactionResult;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.transaction.TransactionMetrics.Event;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Transactions and writes that compete for rows, without faults. */
 class TransactionConflictScenarioTest {
@@ -53,7 +54,7 @@ class TransactionConflictScenarioTest {
     assertThat(results).filteredOn(TransactionResult::isApplied).hasSize(100);
     assertThat(results).filteredOn(new TransactionResult.GuardFailed(0)::equals).hasSize(900);
     assertThat(scenario.readStock(participant, 1)).isZero();
-    assertThat(scenario.readStock(scenario.coordinator, 1)).isEqualTo(INITIAL_STOCK + 100);
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 100);
   }
 
   @Test
@@ -83,7 +84,10 @@ class TransactionConflictScenarioTest {
     assertThat(blocked).isNotDone();
     assertThat(laterInSession).isNotDone();
     assertThat(scenario.cluster.countRequestBytes()).as("credit of waiting requests").isZero();
-    assertThat(scenario.await(openParticipant(Duration.ofSeconds(5)).writeAsync(setStock(3, 1))).isApplied())
+    assertThat(
+            scenario
+                .await(openParticipant(Duration.ofSeconds(5)).writeAsync(setStock(3, 1)))
+                .isApplied())
         .isTrue();
     scenario.deliverMessages();
     assertThat(scenario.await(pending).isApplied()).isTrue();
@@ -96,7 +100,10 @@ class TransactionConflictScenarioTest {
     var pending = scenario.commitUntilDecided(setStock(1, 7));
     Table table = openParticipant(Duration.ofSeconds(2));
 
-    for (var write : List.of(table.writeAsync(addStock(1, 1)), table.writeAsync(addStock(1, 1), scenario.createKey()))) {
+    for (var write :
+        List.of(
+            table.writeAsync(addStock(1, 1)),
+            table.writeAsync(addStock(1, 1), scenario.createKey()))) {
       assertThatThrownBy(() -> scenario.await(write))
           .cause()
           .isInstanceOfSatisfying(
@@ -115,7 +122,9 @@ class TransactionConflictScenarioTest {
     scenario.simulation.getNetwork().setLatency(Duration.ofMillis(2));
     var lockAll = new Transaction();
     for (int id = 0; id < 50; id++) {
-      lockAll.addWrite(participant, setStock(id, 5)).addWrite(scenario.coordinator, setStock(id, 5));
+      lockAll
+          .addWrite(participant, setStock(id, 5))
+          .addWrite(scenario.coordinator, setStock(id, 5));
     }
     scheduleIncrement(0);
     scenario.runMillis(200);
@@ -153,23 +162,27 @@ class TransactionConflictScenarioTest {
     String key = scenario.createKey();
     Write guarded = addStock(1, 1).withGuard(STOCK.isAtLeast(11L));
 
-    assertThat(scenario.await(commitLast(guarded, key))).isEqualTo(new TransactionResult.GuardFailed(2));
+    assertThat(scenario.await(commitLast(guarded, key)))
+        .isEqualTo(new TransactionResult.GuardFailed(2));
     assertThat(scenario.await(commitLast(Write.delete(Row.of(ID, 9L)), scenario.createKey())))
         .isEqualTo(new TransactionResult.NotFound(2));
-    assertThatThrownBy(() -> scenario.await(commitLast(addStock(1, Long.MAX_VALUE), scenario.createKey())))
-        .hasMessageContaining("ops[2]: adding " + Long.MAX_VALUE + " to column 'stock' causes an overflow");
+    assertThatThrownBy(
+            () -> scenario.await(commitLast(addStock(1, Long.MAX_VALUE), scenario.createKey())))
+        .hasMessageContaining(
+            "ops[2]: adding " + Long.MAX_VALUE + " to column 'stock' causes an overflow");
 
-    assertThat(scenario.readStock(scenario.coordinator, 1)).isEqualTo(INITIAL_STOCK);
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK);
     assertThat(scenario.readStock(participant, 2)).isEqualTo(-1);
     scenario.await(participant.writeAsync(setStock(1, 11)));
-    assertThat(scenario.await(commitLast(guarded, key))).isEqualTo(new TransactionResult.GuardFailed(2));
+    assertThat(scenario.await(commitLast(guarded, key)))
+        .isEqualTo(new TransactionResult.GuardFailed(2));
   }
 
   private CompletableFuture<TransactionResult> commitLast(Write write, String key) {
     return scenario.commit(
         new Transaction()
             .addWrite(participant, setStock(2, 1))
-            .addWrite(scenario.coordinator, addStock(1, 1))
+            .addWrite(scenario.coordinator, addStock(ORDER_ID, 1))
             .addWrite(participant, write),
         key);
   }
@@ -187,6 +200,7 @@ class TransactionConflictScenarioTest {
   }
 
   private Table openParticipant(Duration timeout) {
-    return scenario.await(scenario.cluster.startClient(timeout).client().openTableAsync("inventory"));
+    return scenario.await(
+        scenario.cluster.startClient(timeout).client().openTableAsync("inventory"));
   }
 }

@@ -1,41 +1,41 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.core.admin.AdminRpcs;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.lodestar.client.internal.stream.CutFinder;
-import io.lodestar.client.Field;
-import io.lodestar.core.admin.HealthProblem;
-import java.util.stream.IntStream;
-import io.lodestar.server.bucket.transaction.LeaderTransactions;
-import java.util.List;
-import java.util.Map;
-import io.lodestar.storage.disk.MemoryDisk;
-import io.lodestar.client.Row;
-import io.lodestar.server.shard.Shard;
-import io.lodestar.testkit.simulation.cluster.SimulatedNode;
-import io.lodestar.testkit.transaction.StockTables;
-import io.lodestar.client.internal.routing.TableContext;
-import io.lodestar.client.stream.TablePosition;
-import org.junit.jupiter.api.Test;
-import io.lodestar.server.bucket.transaction.TransactionMessage;
-import io.lodestar.client.TransactionResult;
-import java.util.UUID;
-import io.lodestar.client.Write;
-import io.lodestar.client.WriteResult;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.INITIAL_STOCK;
+import static io.lodestar.testkit.simulation.fault.TransactionScenario.ORDER_ID;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.addStock;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.setStock;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.takeStock;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+
+import io.lodestar.client.Field;
+import io.lodestar.client.Row;
+import io.lodestar.client.TransactionResult;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.CutFinder;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
 import io.lodestar.core.admin.TransactionRpcs.State;
 import io.lodestar.core.schema.Column;
+import io.lodestar.server.bucket.transaction.LeaderTransactions;
+import io.lodestar.server.bucket.transaction.TransactionMessage;
+import io.lodestar.server.shard.Shard;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.transaction.StockTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Faults and administration between a transaction's prepare and its resolution. */
 class TransactionFaultScenarioTest {
@@ -54,7 +54,8 @@ class TransactionFaultScenarioTest {
     scenario.deliverMessages();
 
     var expected =
-        new TransactionResult.Applied(List.of(new WriteResult.Applied(0, 1), new WriteResult.Applied(0, 1)));
+        new TransactionResult.Applied(
+            List.of(new WriteResult.Applied(0, 1), new WriteResult.Applied(0, 1)));
     assertThat(scenario.await(first)).isEqualTo(expected);
     assertThat(scenario.await(scenario.commit(takeStock(1, 1), key))).isEqualTo(expected);
     assertThat(scenario.readStock(scenario.participant, 1)).isEqualTo(INITIAL_STOCK + 99);
@@ -69,11 +70,14 @@ class TransactionFaultScenarioTest {
     scenario.awaitResolution();
     scenario.dropMessages(TransactionMessage.Query.class::isInstance);
 
-    for (Class<?> type : List.of(TransactionMessage.Prepare.class, TransactionMessage.Commit.class)) {
+    for (Class<?> type :
+        List.of(TransactionMessage.Prepare.class, TransactionMessage.Commit.class)) {
       copies.stream().filter(type::isInstance).forEach(scenario::injectMessage);
       scenario.await(scenario.commit(addStock(2, 1)));
       scenario.runMillis(500);
-      assertThat(scenario.listTransactions()).extracting(PendingTransaction::state).containsExactly(State.PREPARED);
+      assertThat(scenario.listTransactions())
+          .extracting(PendingTransaction::state)
+          .containsExactly(State.PREPARED);
     }
 
     scenario.deliverMessages();
@@ -84,12 +88,16 @@ class TransactionFaultScenarioTest {
   @Test
   void deposedCoordinatorDoesNotAbortItsSuccessorsAttempt() {
     var scenario = new TransactionScenario(3, SETTINGS);
-    LeaderTransactions deposed = scenario.findBucket(scenario.coordinator, 1).orElseThrow().openTransactions();
+    LeaderTransactions deposed =
+        scenario.findBucket(scenario.coordinator, 1).orElseThrow().openTransactions();
     SimulatedNode oldLeader = scenario.cluster.getNode(1);
     oldLeader.getProcess().pause();
     scenario.makeLeader(scenario.coordinator, 3);
     var result = scenario.commitUntilDecided(takeStock(1, 1));
-    var query = new TransactionMessage.Query(scenario.droppedMessages.getFirst().attempt(), scenario.participant.getInfo().getGroupId(0));
+    var query =
+        new TransactionMessage.Query(
+            scenario.droppedMessages.getFirst().attempt(),
+            scenario.participant.getInfo().getGroupId(0));
 
     requireNonNull(deposed).handleMessage(query, /* canWrite= */ true);
     oldLeader.getProcess().resume();
@@ -107,7 +115,9 @@ class TransactionFaultScenarioTest {
     scenario.runMillis(1000);
 
     for (int remaining = 20; remaining > 0; remaining--) {
-      assertThat(scenario.listTransactions()).extracting(PendingTransaction::state).containsExactly(State.UNDECIDED);
+      assertThat(scenario.listTransactions())
+          .extracting(PendingTransaction::state)
+          .containsExactly(State.UNDECIDED);
       scenario.runMillis(150);
     }
 
@@ -119,12 +129,19 @@ class TransactionFaultScenarioTest {
   void rebuiltAndMovedReplicasKeepPrepares() {
     var scenario = new TransactionScenario(4, SETTINGS);
     var result = scenario.commitUntilDecided(takeStock(1, INITIAL_STOCK));
-    long prepareIndex = scenario.findBucket(scenario.participant, 2).orElseThrow().getAppliedIndex();
+    long prepareIndex =
+        scenario.findBucket(scenario.participant, 2).orElseThrow().getAppliedIndex();
     scenario.cluster.pollUntil(
         "the prepare has left the log",
         () -> {
-          IntStream.range(0, 200).forEach(id -> scenario.participant.writeAsync(setStock(100 + id, 1)));
-          return scenario.findBucket(scenario.participant, 2).orElseThrow().getReplica().getLogStartIndex() > prepareIndex;
+          IntStream.range(0, 200)
+              .forEach(id -> scenario.participant.writeAsync(setStock(100 + id, 1)));
+          return scenario
+                  .findBucket(scenario.participant, 2)
+                  .orElseThrow()
+                  .getReplica()
+                  .getLogStartIndex()
+              > prepareIndex;
         });
 
     scenario.cluster.getNode(3).replaceDisk(new MemoryDisk());
@@ -132,7 +149,8 @@ class TransactionFaultScenarioTest {
     scenario.cluster.awaitHealthy();
     var drain = new AdminRpcs.DrainNode(new UUID(0, 1), 2, /* cancel= */ false, Long.MAX_VALUE);
     scenario.await(getContext(scenario.client).callMutation(AdminRpcs.DRAIN_NODE, _ -> drain));
-    scenario.cluster.pollUntil("the replica has moved", () -> scenario.findBucket(scenario.participant, 2).isEmpty());
+    scenario.cluster.pollUntil(
+        "the replica has moved", () -> scenario.findBucket(scenario.participant, 2).isEmpty());
     scenario.makeLeader(scenario.coordinator, 1);
     for (int nodeId : List.of(3, 4)) {
       scenario.makeLeader(scenario.participant, nodeId);
@@ -157,7 +175,8 @@ class TransactionFaultScenarioTest {
     scenario.cluster.pollUntil(
         "the WAL is full",
         () -> {
-          IntStream.range(0, 2000).forEach(id -> scenario.participant.writeAsync(setStock(100 + id, 1)));
+          IntStream.range(0, 2000)
+              .forEach(id -> scenario.participant.writeAsync(setStock(100 + id, 1)));
           return shard.refusesWrites();
         });
     scenario.deliverMessages();
@@ -178,15 +197,24 @@ class TransactionFaultScenarioTest {
     Field<String> note = Field.ofString("note");
     Row key = Row.of(StockTables.ID, 1L);
 
-    scenario.await(scenario.client.getAdmin().addColumnAsync("inventory", Column.parse("note STRING")));
+    scenario.await(
+        scenario.client.getAdmin().addColumnAsync("inventory", Column.parse("note STRING")));
     scenario.await(scenario.participant.writeAsync(Write.update(key, note.setValue("fresh"))));
-    var blocked = scenario.participant.writeAsync(Write.delete(key).withGuard(StockTables.STOCK.isAtLeast(INITIAL_STOCK)));
+    var blocked =
+        scenario.participant.writeAsync(
+            Write.delete(key).withGuard(StockTables.STOCK.isAtLeast(INITIAL_STOCK)));
     scenario.runMillis(300);
     scenario.deliverMessages();
 
     assertApplied(scenario, result);
     assertThat(scenario.await(blocked).isApplied()).isFalse();
-    assertThat(scenario.await(scenario.participant.lookupRowAsync(key)).orElseThrow().row().getValue(note)).isEqualTo("fresh");
+    assertThat(
+            scenario
+                .await(scenario.participant.lookupRowAsync(key))
+                .orElseThrow()
+                .row()
+                .getValue(note))
+        .isEqualTo("fresh");
   }
 
   @Test
@@ -199,7 +227,8 @@ class TransactionFaultScenarioTest {
     assertThat(scenario.findBucket(scenario.coordinator, 1)).isPresent();
     scenario.deliverMessages();
 
-    scenario.cluster.pollUntil("the table is removed", () -> scenario.findBucket(scenario.coordinator, 1).isEmpty());
+    scenario.cluster.pollUntil(
+        "the table is removed", () -> scenario.findBucket(scenario.coordinator, 1).isEmpty());
     scenario.awaitResolution();
     assertThat(scenario.readStock(scenario.participant, 1)).isEqualTo(INITIAL_STOCK - 1);
   }
@@ -218,26 +247,31 @@ class TransactionFaultScenarioTest {
 
     assertThat(scenario.await(result).isApplied()).isTrue();
     scenario.await(drop);
-    assertThat(scenario.readStock(scenario.coordinator, 1)).isEqualTo(INITIAL_STOCK + 1);
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 1);
   }
 
   @Test
   void cutNamesTheTransactionThatBlocksIt() {
     var scenario = new TransactionScenario(3, SETTINGS);
     var result = scenario.commitUntilDecided(takeStock(1, 1));
-    List<TableContext> tables = List.of(getContext(scenario.coordinator), getContext(scenario.participant));
+    List<TableContext> tables =
+        List.of(getContext(scenario.coordinator), getContext(scenario.participant));
 
     assertThatThrownBy(() -> scenario.await(CutFinder.findCut(tables)))
-        .hasMessageContainingAll("bucket 0 of table 'inventory' waits for transaction", "whose coordinator is bucket orders/0");
+        .hasMessageContainingAll(
+            "bucket 0 of table 'inventory' waits for transaction",
+            "whose coordinator is bucket orders/0");
     assertThat(scenario.hasProblem(HealthProblem.Kind.TRANSACTIONS_BLOCKED)).isTrue();
     assertThat(scenario.listTransactions())
         .extracting(PendingTransaction::state, PendingTransaction::detail)
         .containsExactlyInAnyOrder(
-            tuple(State.PREPARED, "holds the keys [[1]]"), tuple(State.COMMITTING, "waits for [inventory/0]"));
+            tuple(State.PREPARED, "holds the keys [[1]]"),
+            tuple(State.COMMITTING, "waits for [inventory/0]"));
     scenario.deliverMessages();
 
     assertThat(scenario.await(CutFinder.findCut(tables)))
-        .extracting(position -> position.getOffsets().get(0)).containsExactly(2L, 2L);
+        .extracting(position -> position.getOffsets().get(0))
+        .containsExactly(2L, 2L);
     assertThat(result).isDone();
   }
 
@@ -258,20 +292,25 @@ class TransactionFaultScenarioTest {
 
     scenario.runMillis(30_000);
     List<PendingTransaction> parts = scenario.listTransactions();
-    assertThat(parts).extracting(PendingTransaction::state).containsExactly(State.IN_DOUBT, State.IN_DOUBT);
+    assertThat(parts)
+        .extracting(PendingTransaction::state)
+        .containsExactly(State.IN_DOUBT, State.IN_DOUBT);
     assertThat(scenario.hasProblem(HealthProblem.Kind.TRANSACTIONS_BLOCKED)).isTrue();
-    scenario.await(scenario.getAdmin().resolveTransaction(parts.getFirst().id(), /* isCommit= */ true));
+    scenario.await(
+        scenario.getAdmin().resolveTransaction(parts.getFirst().id(), /* isCommit= */ true));
 
     assertThat(scenario.listTransactions()).isEmpty();
     assertThat(scenario.readStock(scenario.participant, 1)).isEqualTo(INITIAL_STOCK - 1);
-    assertThat(scenario.readStock(scenario.coordinator, 1)).isEqualTo(INITIAL_STOCK + 1);
-    scenario.cluster.pollUntil("the problem has ended", () -> !scenario.hasProblem(HealthProblem.Kind.TRANSACTIONS_BLOCKED));
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 1);
+    scenario.cluster.pollUntil(
+        "the problem has ended",
+        () -> !scenario.hasProblem(HealthProblem.Kind.TRANSACTIONS_BLOCKED));
   }
 
   private static void assertApplied(
       TransactionScenario scenario, CompletableFuture<TransactionResult> result) {
     assertThat(scenario.await(result).isApplied()).isTrue();
     assertThat(scenario.readStock(scenario.participant, 1)).isEqualTo(INITIAL_STOCK - 1);
-    assertThat(scenario.readStock(scenario.coordinator, 1)).isEqualTo(INITIAL_STOCK + 1);
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 1);
   }
 }

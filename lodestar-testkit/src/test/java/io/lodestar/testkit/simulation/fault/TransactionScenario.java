@@ -1,49 +1,49 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.core.admin.AdminRpcs;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import io.lodestar.server.bucket.Bucket;
-import io.lodestar.core.bytes.ByteReader;
-import io.lodestar.core.bytes.ByteWriter;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.client.internal.ClientInternals;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.protocol.EncodedTransaction;
-import io.lodestar.core.protocol.FrameType;
-import java.util.HashMap;
-import io.lodestar.core.admin.HealthProblem;
-import io.lodestar.core.protocol.KeyIdentity;
-import java.util.List;
-import io.lodestar.client.Lodestar;
-import io.lodestar.core.bytes.MalformedDataException;
-import java.util.Map;
-import io.lodestar.core.protocol.OperationWriter;
-import java.util.Optional;
-import java.util.function.Predicate;
-import io.lodestar.client.Row;
-import io.lodestar.core.row.RowBuilder;
-import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
-import io.lodestar.testkit.simulation.cluster.SimulatedNode;
-import io.lodestar.testkit.simulation.Simulation;
-import io.lodestar.testkit.transaction.StockTables;
-import io.lodestar.client.Table;
-import java.util.concurrent.TimeUnit;
-import io.lodestar.client.internal.transaction.TransactionAdmin;
-import io.lodestar.server.bucket.transaction.TransactionMessage;
-import io.lodestar.server.bucket.transaction.TransactionMessageCodec;
-import io.lodestar.server.bucket.transaction.TransactionMetrics;
-import io.lodestar.client.TransactionResult;
-import java.util.TreeMap;
-import io.lodestar.client.Write;
-
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.transaction.StockTables.ID;
 import static io.lodestar.testkit.transaction.StockTables.STOCK;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
 import io.lodestar.client.Transaction;
+import io.lodestar.client.TransactionResult;
+import io.lodestar.client.Write;
+import io.lodestar.client.internal.ClientInternals;
+import io.lodestar.client.internal.transaction.TransactionAdmin;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.EncodedTransaction;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.KeyIdentity;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.transaction.TransactionMessage;
+import io.lodestar.server.bucket.transaction.TransactionMessageCodec;
+import io.lodestar.server.bucket.transaction.TransactionMetrics;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.transaction.StockTables;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Two tables of one bucket each. Node 1 leads the coordinator's and node 2 the participant's, so
@@ -52,13 +52,16 @@ import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
 final class TransactionScenario {
   static final long INITIAL_STOCK = 10;
 
+  /** The coordinator's row. The participant's rows are 1 to 3. */
+  static final long ORDER_ID = 1000;
+
   final Simulation simulation = new Simulation(1);
   final SimulatedCluster cluster;
   final Lodestar client;
   final Table coordinator;
   final Table participant;
 
-  /** The messages that {@link #dropMessages} has taken, as they were framed. */
+  /** The messages that {@link #dropMessages} has taken. */
   final List<TransactionMessage> droppedMessages = new ArrayList<>();
 
   private final Map<String, List<TransactionMessage>> injectedByHost = new HashMap<>();
@@ -70,15 +73,17 @@ final class TransactionScenario {
     allSettings.put("balance.enabled", "false");
     cluster = new SimulatedCluster(simulation, 3, allSettings);
     client = cluster.startClient(Duration.ofSeconds(60)).client();
-    coordinator = await(client.createTableAsync(StockTables.createSpec("orders").withBucketCount(1)));
-    participant = await(client.createTableAsync(StockTables.createSpec("inventory").withBucketCount(1)));
+    coordinator =
+        await(client.createTableAsync(StockTables.createSpec("orders").withBucketCount(1)));
+    participant =
+        await(client.createTableAsync(StockTables.createSpec("inventory").withBucketCount(1)));
     while (cluster.getNodes().size() < nodeCount) {
       cluster.addNode();
     }
     cluster.awaitHealthy();
     makeLeader(coordinator, 1);
     makeLeader(participant, 2);
-    await(coordinator.writeAsync(setStock(1, INITIAL_STOCK)));
+    await(coordinator.writeAsync(setStock(ORDER_ID, INITIAL_STOCK)));
     await(participant.writeAsync(setStock(1, INITIAL_STOCK)));
     simulation.getNetwork().setFrameFilter(this::filterFrame);
   }
@@ -95,13 +100,15 @@ final class TransactionScenario {
     return addStock(id, -quantity).withGuard(STOCK.isAtLeast(quantity));
   }
 
-  /** Commits {@code write} to the participant, and adds 1 to row 1 of the coordinator. */
+  /** Commits {@code write} to the participant, and adds 1 to the coordinator's row. */
   CompletableFuture<TransactionResult> commit(Write write) {
     return commit(write, createKey());
   }
 
   CompletableFuture<TransactionResult> commit(Write write, String key) {
-    return commit(new Transaction().addWrite(participant, write).addWrite(coordinator, addStock(1, 1)), key);
+    return commit(
+        new Transaction().addWrite(participant, write).addWrite(coordinator, addStock(ORDER_ID, 1)),
+        key);
   }
 
   CompletableFuture<TransactionResult> commit(Transaction transaction, String key) {
@@ -110,7 +117,13 @@ final class TransactionScenario {
 
   /** Returns a new key whose time makes {@link #coordinator} coordinate. */
   String createKey() {
-    var transaction = new EncodedTransaction(List.of(encodeDelete(coordinator), encodeDelete(participant)));
+    var transaction =
+        new EncodedTransaction(
+            List.of(
+                encodeDelete(coordinator, ORDER_ID),
+                encodeDelete(participant, 1),
+                encodeDelete(participant, 2),
+                encodeDelete(participant, 3)));
     for (long millis = TimeUnit.MICROSECONDS.toMillis(simulation.getTrueTimeMicros()); ; millis++) {
       String key = millis + "/" + ++keyCount;
       if (transaction.selectCoordinator(KeyIdentity.ofOwnKey(key)) == 0) {
@@ -140,7 +153,9 @@ final class TransactionScenario {
     isDropped = _ -> false;
   }
 
-  /** Adds a delayed copy of a message to the next frame of messages that node 2 gets from node 1. */
+  /**
+   * Adds a delayed copy of a message to the next frame of messages that node 2 gets from node 1.
+   */
   void injectMessage(TransactionMessage message) {
     injectedByHost.computeIfAbsent("node2", _ -> new ArrayList<>()).add(message);
   }
@@ -170,7 +185,8 @@ final class TransactionScenario {
     return cluster.getNodes().stream()
         .filter(SimulatedNode::isRunning)
         .flatMap(node -> node.getNode().getShards().stream())
-        .mapToLong(shard -> shard.getTransactions().getMetrics().copyCounts().getOrDefault(event, 0L))
+        .mapToLong(
+            shard -> shard.getTransactions().getMetrics().copyCounts().getOrDefault(event, 0L))
         .sum();
   }
 
@@ -215,9 +231,9 @@ final class TransactionScenario {
     simulation.runFor(Duration.ofMillis(millis));
   }
 
-  private static EncodedTransaction.Element encodeDelete(Table table) {
+  private static EncodedTransaction.Element encodeDelete(Table table, long id) {
     var key = new RowBuilder(table.getInfo().schema());
-    key.set(0, 1L);
+    key.set(0, id);
     var output = new ByteWriter();
     OperationWriter.writeDelete(output, key, List.of());
     return new EncodedTransaction.Element(table.getInfo(), output.toByteArray());
