@@ -12,7 +12,21 @@ its own rows. It must still read `_previous_offset` of all later changes, since 
 narrows its window of versions, and repeats that pass for the next window. Both passes keep their position across plans.
 
 The set has a Roaring bitmap's layout. Versions arrive in random order, so a sparse block is appended to and sorted once, where a sorted list would shift
-half its elements per insertion. No comparison with the library is recorded.
+half its elements per insertion.
+
+It was compared with RoaringBitmap 1.6.30 behind the same two methods: random additions, half of them skewed to recent versions, and then a query of every version in order.
+The library's additions were buffered and merged with `bitmapOfUnordered` and `or`, and its queries used an iterator. CPU milliseconds of three rounds on a busy machine:
+
+| Versions; replaced | `SupersededVersions` | Roaring, with a buffer of 4 MiB | With 64 KiB |
+|---|---|---|---|
+| 1 million; 30,000 | 5.0–5.7 | 3.2–3.4 | 3.4–3.7 |
+| 100 million; 1 million | 439–484 | 202–232 | 372–429 |
+| 100 million; 5 million | 569–722 | 427–584 | 2,043–2,333 |
+| 100 million; 50 million | 1,351–2,745 | 2,218–2,293 | 9,065–10,833 |
+
+Without a buffer, the library's additions alone took 1,054–2,078 ms and 10,285–14,800 ms in the last two cases. Its reported size was up to 12% smaller.
+With the large buffer it saves up to 2.5 ns per version, which is 2% of the scan below. But each open bucket would need that buffer within a reader's memory, and the library has no limit in bytes,
+which the windows need. So the class stays.
 
 ## Measurements
 
