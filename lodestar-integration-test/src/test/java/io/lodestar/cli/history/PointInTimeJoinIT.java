@@ -49,9 +49,9 @@ class PointInTimeJoinIT {
 
   @Test
   void joinDerivesItsRangeFromTheEvents() {
-    String script = "CREATE VIEW orders AS FROM %s; FROM prices_join_as_of(orders, event_time)";
+    String script = "CREATE VIEW orders AS FROM " + prices.formatEvents("TIMESTAMPTZ");
     prices.verifyJoin(
-        runQuery(script.formatted(prices.formatEvents("TIMESTAMPTZ")))
+        runQuery(script + "; FROM prices_join_as_of(orders, event_time)")
             .expectExitCode(0)
             .getLines());
   }
