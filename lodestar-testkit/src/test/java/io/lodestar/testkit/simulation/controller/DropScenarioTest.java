@@ -110,6 +110,44 @@ class DropScenarioTest {
   }
 
   @Test
+  void writeThatWaitsForAnElectionIsNotLoggedBehindTheFence() {
+    startCluster(3, Map.of("balance.enabled", "false"));
+    Table table = createTableWithUntieredKeys();
+    long groupId = table.getInfo().getGroupId(0);
+    SimulatedNode leader = cluster.findLeader(groupId).orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    followers.forEach(node -> failWrites(node, "metadata"));
+    simulation.runFor(Duration.ofSeconds(1));
+    long fenceIndex = leader.findReplica(groupId).orElseThrow().getLastIndex() + 1;
+    api.dropTableAsync(NAME);
+    simulation.runUntil(
+        "the followers have the fence",
+        SimulatedCluster.TIMEOUT,
+        () ->
+            followers.stream()
+                .allMatch(
+                    node -> node.findReplica(groupId).orElseThrow().getLastIndex() == fenceIndex));
+
+    leader.kill();
+    // The election lasts until the write has arrived.
+    followers.forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(15)));
+    CompletableFuture<WriteResult> write = writeKey(table, 21);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(followers).allMatch(node -> node.listBuckets().getFirst().isDropped());
+    assertThat(followers).allMatch(node -> node.listBuckets().getFirst().getEndOffset() == 21);
+    // Only the new leader's first entry follows the fence, and its evaluator has not taken the
+    // write.
+    assertThat(followers)
+        .allMatch(node -> node.findReplica(groupId).orElseThrow().getLastIndex() == fenceIndex + 1);
+    simulation.runUntil(
+        "no node holds the write", Duration.ofMillis(100), () -> cluster.countRequestBytes() == 0);
+    leader.start();
+    assertFails(write, "was dropped");
+  }
+
+  @Test
   void fenceStopsRestartedLeaderWhoseNodeMissedTheDrop() {
     startCluster(3, Map.of("balance.enabled", "false"));
     Table table = createTableWithUntieredKeys();

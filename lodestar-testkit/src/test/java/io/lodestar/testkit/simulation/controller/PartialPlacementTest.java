@@ -182,6 +182,34 @@ class PartialPlacementTest {
   }
 
   @Test
+  void completeNodesThatAreDownDoNotLowerTheMajorityThatReleasesAVersion() {
+    startCluster(9, 7);
+    List<SimulatedNode> voters = cluster.listVoters(GroupIds.CONTROLLER);
+    List<SimulatedNode> others =
+        listCompleteNodes().stream().filter(node -> !voters.contains(node)).toList();
+    SimulatedNode partial =
+        cluster.getNodes().stream()
+            .filter(node -> getMetadata(1).isNodePartial(node.getId()))
+            .findFirst()
+            .orElseThrow();
+    admin.createTable("stock", 1);
+    cluster.awaitHealthy();
+    others.subList(0, 2).forEach(SimulatedNode::kill);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    // The three voters are a majority of the five live nodes, but not of all seven.
+    others.subList(2, 4).forEach(node -> node.getProcess().pause());
+    admin.getClient().getAdmin().addColumnAsync("stock", Column.parse("price INT"));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(countColumns(voters.getFirst())).isEqualTo(3);
+    assertThat(countColumns(partial)).isEqualTo(2);
+    others.get(2).getProcess().resume();
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(countColumns(partial)).isEqualTo(3);
+  }
+
+  @Test
   void forcedRecoveryWaitsForCompleteCopyOfNewestMetadata() {
     startCluster(8, 4);
     List<SimulatedNode> voters = cluster.listVoters(GroupIds.CONTROLLER);

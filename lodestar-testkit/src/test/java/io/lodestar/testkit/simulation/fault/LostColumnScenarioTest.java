@@ -147,6 +147,29 @@ class LostColumnScenarioTest {
   }
 
   @Test
+  void routingThatIsOlderThanANewColumnDoesNotFailTheHandle() {
+    createTable(3);
+    SimulatedClient client = cluster.startClient(SimulatedCluster.TIMEOUT, survivor);
+    Table table = awaitResult(client.client().openTableAsync(TABLE_NAME));
+    loseMajority();
+    simulation.runFor(Duration.ofSeconds(8));
+    // This opens the connection, and leaves the handle's routing from before the recovery.
+    awaitResult(client.client().getAdmin().listTablesAsync());
+
+    simulation.getNetwork().block(survivor.getHostName(), client.hostName());
+    client.getLoop().execute(getContext(table)::requestRoutingRefresh);
+    simulation.runFor(Duration.ofMillis(10));
+    TableInfo altered = awaitResult(addColumn(survivor, "price INT"));
+    client.getLoop().execute(() -> getContext(client.client()).updateTableInfo(altered));
+    simulation.runFor(Duration.ofMillis(1));
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    awaitResult(writeValue(table, "price"));
+    assertThat(lookupRow(table).getValue("price")).isEqualTo(5);
+  }
+
+  @Test
   void leaderThatLacksAddedColumnServesLookups() {
     createTable(3);
     simulation

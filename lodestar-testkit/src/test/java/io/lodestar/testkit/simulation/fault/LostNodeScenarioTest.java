@@ -12,6 +12,7 @@ import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
@@ -19,6 +20,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.AuditChecker;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +152,67 @@ class LostNodeScenarioTest {
 
     assertThat(scenario.readStock(scenario.workload.addClient(SimulatedCluster.TIMEOUT)))
         .isEqualTo(5);
+    replaceNodesAndVerify(scenario);
+  }
+
+  @Test
+  void auditIgnoresUncommittedTailUntilTheEpochStarts() {
+    var scenario = new Scenario(13, 3, Map.of("audit.interval", AuditChecker.INTERVAL));
+    var audits = new AuditChecker(scenario.cluster);
+    scenario.stopLoad();
+    scenario.runMillis(1000);
+    SimulatedNode survivor = scenario.awaitLeader();
+    scenario.cluster.partitionFromNodes(survivor);
+    scenario.client.write(Scenario.setStock(KEY, 1));
+    scenario.runMillis(100);
+    scenario.client.getClient().process().kill();
+    scenario.await(scenario.otherClient.write(Scenario.setStock(KEY, 5)));
+    // The tail has the first attempt of that write too, so history needs a second change.
+    scenario.await(scenario.otherClient.write(Scenario.setStock(KEY, 7)));
+    scenario.runMillis(8000);
+
+    // The outage delays the new epoch, while the index has the tail.
+    MemoryFileIO blobs = scenario.cluster.getBlobs();
+    blobs.setFaultInjector((_, _) -> true);
+    loseOtherNodes(scenario, survivor);
+    scenario.runMillis(10_000);
+    blobs.setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+
+    audits.verifyAndStop();
+    replaceNodesAndVerify(scenario);
+  }
+
+  @Test
+  void survivorDistributesThePlacementOfALearnerThatTheLostLeaderSentToNoNode() {
+    var scenario = new Scenario(19, 4, Map.of("balance.enabled", "false"));
+    scenario.stopLoad();
+    SimulatedNode leader = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    List<SimulatedNode> followers =
+        scenario.cluster.listVoters(GroupIds.CONTROLLER).stream()
+            .filter(node -> !node.equals(leader))
+            .toList();
+    SimulatedNode drained = followers.getFirst();
+    SimulatedNode survivor = followers.getLast();
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false, Long.MAX_VALUE);
+    scenario.await(
+        getContext(scenario.workload.getAdminClient()).call(AdminRpcs.DRAIN_NODE, drain));
+    // The leader replicates its log, but its answers to heartbeats do not arrive.
+    leader
+        .getHost()
+        .setFrameDelay(frame -> frame[0] == FrameType.RPC_RESPONSE ? TimeUnit.HOURS.toNanos(1) : 0);
+    Replica replica = survivor.findReplica(GroupIds.CONTROLLER).orElseThrow();
+    scenario.simulation.runUntil(
+        "the survivor knows the learner",
+        SimulatedCluster.TIMEOUT,
+        () -> !replica.getCommittedConfiguration().learners().isEmpty());
+    SimulatedNode learner =
+        scenario.cluster.getNode(replica.getCommittedConfiguration().learners().getFirst());
+    assertThat(learner.findReplica(GroupIds.CONTROLLER)).isEmpty();
+
+    loseNodes(scenario, List.of(leader, drained), List.of(survivor));
+
+    assertThat(scenario.cluster.findLeader(GroupIds.CONTROLLER)).isPresent();
+    scenario.cluster.addNode();
     replaceNodesAndVerify(scenario);
   }
 
