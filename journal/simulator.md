@@ -102,8 +102,7 @@ Seeds 11471 and 12637 were faults of the simulator: a connection to a paused pro
 power was never reset, and the administration client knew only nodes that had been destroyed.
 
 A seed repeats a run only on the same commit, because any change of timing changes the schedule.
-The seeds stay in `RandomRunTest`, but what keeps the bugs from returning is the scripted scenarios
-added with the fixes.
+The seeds stay in `RandomRunTest` only as further schedules. [Scripted tests](#do-the-old-bugs-stay-caught) keep the bugs from returning.
 
 ## Seeds run
 
@@ -165,17 +164,28 @@ rows marked new had no such test before.
 | 7035180 (new) | `depletionEndsWhenTheTargetFallsToTheSizeOfTheFile` |
 | 7040782 (new) | `followersOutOfSpaceLetNewLeaderCommitOlderEntries`, with a reserve that is short at first |
 | 8008778 (new) | `survivorDoesNotWaitForLearnerThatNeverOpenedItsReplica` |
-| 9011678 (new) | `requestFromBeforeAnyLossDoesNotBlockTheReplacementOfLog` |
+| 9011678 (new) | `requestFromBeforeAnyLossDoesNotBlockTheReplacementOfLog`, which went with that mechanism; `survivorsWithoutLogStartOneOnlyOnRequest` tests its replacement |
 | 9027872 (new) | `replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending` |
 | 8012881 (new) | `knowsFromTheStartThatItIsOutOfSpace` |
 | No reserve (new) | `nodesStartOnFullDisksAndReleaseTheirWal`, `diskWithoutFreeSpaceStartsAndFreesSegments` |
-| A full follower appends (new) | `followerKeepsRoomToReleaseItsWalAfterBlobOutage`, `replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending` |
+| A full follower appends (new) | `followerReservesSpaceToReleaseItsWalAfterBlobOutage`, `replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending` |
 | A full follower blocks a new term (new) | `followersOutOfSpaceLetNewLeaderCommitOlderEntries` |
 | One shard retains another's space (new) | `retainedWalGivesWayBeforeWritesAreRefused` |
 | The cut waits for a failing flush (new) | `indexBehindTheLogStartIsRebuiltExactly` |
 | Merges start too late to fit (new) | `mergesCachedBucketsEarlyWhenSpaceIsScarce` |
 | Writes starved by index misses (new) | `keysThatNeedReadOnlyAfterTheirPrefetchAreReadTogether` |
-| Expiry during a compaction (new) | `expiryWaitsForRunningCompaction` |
+| Expiry during a compaction (new) | `expirySkipsTheSegmentsOfRunningCompaction` |
+| 6011591 and 6013058, a false alarm of the audit (new) | `auditIgnoresUncommittedTailUntilTheEpochStarts` |
+| 14014673 and 14025275 (new) | `survivorDistributesThePlacementOfALearnerThatTheLostLeaderSentToNoNode` |
+| 15016946 and 15025829 (new) | `routingThatIsOlderThanANewColumnDoesNotFailTheHandle` |
+| 8212092 (new) | `completeNodesThatAreDownDoNotLowerTheMajorityThatReleasesAVersion` |
+| 9406381 | `newLeaderServesAlthoughItsIndexCannotFlushItsBacklog` |
+| 9513345 and 9523243 (new) | `writeThatWaitsForAnElectionIsNotLoggedBehindTheFence` |
+
+The last six rows were checked on 0.4.0, with several fixes reverted at once. Two of their tests first passed without the fix. The audit's history ended below the survivor's tail, which also held the first attempt of
+the next write, so nothing was compared. The held write no longer reaches the log, but stays in the leader's queue, so that test checks that its credit is released.
+The fixes of 10341, 13038062 and 8104476 came with `purgedTableIsNotRestoredFromCachedMetadata`, `formerLeaderHasGracePeriodOnlyWithQuorumOfLiveProvenDisks` and
+`outdatedReadinessIsCorrectedInAnIdleGroup`, and were not reverted again.
 
 ## Can the checks fail?
 

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 class RandomRunTest {
   private static final int FIXED_SEED_COUNT = 40;
 
-  /** Seeds that once failed; journal/simulator.md says why. */
-  private static final long[] REGRESSION_SEEDS = {
+  /** Seeds from 100 on have more kinds of fault. No seed guards a fix, since schedules change. */
+  private static final long[] LARGE_SEEDS = {
     6011591, 6013058, 768, 1269, 10341, 11471, 13212, 13784, 21340, 100101, 102968, 200016, 403601,
     2102717, 3025924, 3027058, 3032838, 3059585, 3060403, 3078924, 6125273, 6447675, 7035180,
     7040782, 7054259, 7078175, 8008778, 8012881, 9011678, 9027872, 15016946, 15025829, 13038062,
@@ -20,7 +20,7 @@ class RandomRunTest {
   @Test
   void fixedSeedsKeepThePromises() {
     RandomRun.Summary total =
-        LongStream.concat(LongStream.range(0, FIXED_SEED_COUNT), LongStream.of(REGRESSION_SEEDS))
+        LongStream.concat(LongStream.range(0, FIXED_SEED_COUNT), LongStream.of(LARGE_SEEDS))
             .parallel()
             .mapToObj(RandomRunTest::runSeed)
             .reduce(RandomRun.Summary::add)
