@@ -76,6 +76,9 @@ public final class FrameType {
   /** Prepares, votes and resolutions of many transactions. */
   public static final int TRANSACTION_MESSAGES = 61;
 
+  /** Returns the messages for buckets that the shard does not lead. It may be empty. */
+  public static final int TRANSACTION_ANSWER = 62;
+
   // 64 to 79: index transfer.
 
   /** Asks a peer for a key range of its index. */

@@ -1,5 +1,7 @@
 package io.lodestar.server.node;
 
+import io.lodestar.server.bucket.transaction.AttemptId;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
@@ -110,10 +112,9 @@ final class ReplicaInspector {
         .thenApply(logs -> new NodeLogs(startId, logs));
   }
 
-  /** Runs on the bucket's loop. No bucket has transactions yet. */
-  @SuppressWarnings("UnusedVariable")
+  /** Runs on the bucket's loop. It omits those that only unapplied entries have. */
   private static List<String> listTransactions(Bucket bucket, Set<Long> groupIds) {
-    return List.of();
+    return bucket.getTransactionTable().listAttempts(groupIds, groupIds.contains(bucket.getGroupId())).stream().map(AttemptId::toString).toList();
   }
 
   private CompletableFuture<Empty> startLogs(StartLogs request) {

@@ -37,7 +37,7 @@ public final class TransactionExchange implements TransactionRouter, FrameHandle
   private static final int MAX_HOP_COUNT = 2;
 
   private static final int MAX_UNROUTED_COUNT = 10_000;
-  private static final byte[] EMPTY_ANSWER = {FrameType.TRANSACTION_MESSAGES};
+  private static final byte[] EMPTY_ANSWER = {FrameType.TRANSACTION_ANSWER};
 
   private static final class Sender {
     final int nodeId;
@@ -124,7 +124,7 @@ public final class TransactionExchange implements TransactionRouter, FrameHandle
       if (!tryDeliver(sender.nodeId, message)) {
         if (redirects == null) {
           redirects = new ByteWriter();
-          redirects.writeByte(FrameType.TRANSACTION_MESSAGES);
+          redirects.writeByte(FrameType.TRANSACTION_ANSWER);
         }
         redirects.writeVarInt(locator.findKnownLeader(message.getTargetGroupId()));
         redirects.writeVarInt(hopCount);

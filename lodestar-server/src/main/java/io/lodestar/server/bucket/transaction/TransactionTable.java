@@ -1,5 +1,10 @@
 package io.lodestar.server.bucket.transaction;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
@@ -54,6 +59,22 @@ public final class TransactionTable implements BucketStateModule {
 
   public boolean hasIncompleteAttempts() {
     return !incompleteAttempts.isEmpty();
+  }
+
+  /**
+   * Lists the unfinished attempts that a loss in the buckets {@code groupIds} would affect.
+   *
+   * @param isOwnGroupListed whether this bucket is one of them
+   */
+  public List<AttemptId> listAttempts(Set<Long> groupIds, boolean isOwnGroupListed) {
+    return Stream.concat(
+            Stream.concat(prepares.keySet().stream(), resolvedOffsets.keySet().stream())
+                .filter(attempt -> isOwnGroupListed || groupIds.contains(attempt.groupId())),
+            decisions.entrySet().stream()
+                .filter(entry -> Arrays.stream(entry.getValue().groupIds()).anyMatch(groupIds::contains))
+                .map(Map.Entry::getKey))
+        .distinct()
+        .toList();
   }
 
   Map<AttemptId, PreparedPart> getPrepares() {

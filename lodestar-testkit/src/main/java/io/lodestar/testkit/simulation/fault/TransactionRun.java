@@ -1,5 +1,10 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.SchemaChange;
+
+import io.lodestar.testkit.simulation.SimulatedNetwork;
+
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
@@ -113,9 +118,13 @@ final class TransactionRun {
     var faults =
         new FaultSchedule(
             cluster, workload, kinds, Duration.ofMillis(RandomRun.pick(random, 300, 800, 2000)));
+    if (random.nextBoolean()) {
+ simulation.getNetwork().setFrameFilter(TransactionMessageFilter.createRandom(random.split()));
+}
     scheduleTransactionFault();
     simulation.runFor(Duration.ofMillis(random.nextInt(3000, 10_000)));
     areFaultsStopped = true;
+    simulation.getNetwork().setFrameFilter(SimulatedNetwork.FrameFilter.NONE);
     faults.stop();
     cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
     simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
@@ -215,15 +224,24 @@ final class TransactionRun {
     if (choice == 0) {
       logger.info("Dropping a table");
       admin.dropTableAsync(TransactionLoad.TABLE_NAMES.getLast());
-    } else if (choice < 3) {
-      Column column = Column.parse("extra" + random.nextInt(1000) + " STRING");
-      admin.addColumnAsync(TransactionLoad.TABLE_NAMES.get(random.nextInt(2)), column);
-    } else if (choice < 5) {
+    } else if (choice < 7) {
+      admin.alterColumnsAsync(TransactionLoad.TABLE_NAMES.get(random.nextInt(2)), drawSchemaChange());
+    } else if (choice < 9) {
       load.killClient();
     } else if (!leaders.isEmpty()) {
       Bucket leader = leaders.get(random.nextInt(leaders.size()));
       leader.getReplica().transferLeadership(1 + random.nextInt(cluster.getNodes().size()));
     }
+  }
+
+  /** The controller refuses a change that does not fit the current columns. */
+  private SchemaChange drawSchemaChange() {
+    return RandomRun.pick(
+        random,
+        new SchemaChange.AddColumn(Column.parse("extra INT")),
+        new SchemaChange.AddColumn(Column.parse("extra INT")),
+        new SchemaChange.WidenColumn("extra", DataType.BIGINT),
+        new SchemaChange.DropColumn("extra"));
   }
 
   private void awaitResolution() {
@@ -236,7 +254,7 @@ final class TransactionRun {
                   && findUnfinishedBucket().isEmpty()
                   && cluster.countRequestBytes() == 0);
     } catch (AssertionError e) {
-      throw new AssertionError(e.getMessage() + "; unfinished: " + findUnfinishedBucket(), e);
+      throw new AssertionError("unfinished: %s; credit: %d bytes, of which shards hold %d".formatted(findUnfinishedBucket(), cluster.countRequestBytes(), streamShards().mapToLong(Shard::getRequestBytes).sum()), e);
     }
   }
 

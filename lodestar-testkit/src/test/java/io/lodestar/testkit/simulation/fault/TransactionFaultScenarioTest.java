@@ -1,5 +1,12 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.client.Admin;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.client.NumericField;
+import io.lodestar.core.schema.SchemaChange;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.client.Table;
+
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.INITIAL_STOCK;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.ORDER_ID;
@@ -215,6 +222,29 @@ class TransactionFaultScenarioTest {
                 .row()
                 .getValue(note))
         .isEqualTo("fresh");
+  }
+
+  @Test
+  void preparedPartAppliesAfterItsColumnsAreWidenedAndDropped() {
+    var scenario = new TransactionScenario(3, SETTINGS);
+    Admin admin = scenario.client.getAdmin();
+    Row key = Row.of(StockTables.ID, 1L);
+    NumericField<Integer> soldCount = Field.ofInt("sold_count");
+    scenario.await(admin.addColumnAsync("inventory", Column.parse("sold_count INT")));
+    scenario.await(scenario.participant.writeAsync(Write.update(key, soldCount.setValue(Integer.MAX_VALUE - 1))));
+    var result =
+        scenario.commitUntilDecided(Write.update(key, soldCount.addValue(1)).withGuard(StockTables.STOCK.isAtLeast(1L)));
+
+    scenario.await(admin.alterColumnsAsync("inventory", new SchemaChange.WidenColumn("sold_count", DataType.BIGINT)));
+    scenario.await(admin.alterColumnsAsync("inventory", new SchemaChange.DropColumn("stock")));
+    Table altered = scenario.await(scenario.cluster.startClient(SimulatedCluster.TIMEOUT).client().openTableAsync("inventory"));
+    NumericField<Long> widened = Field.ofLong("sold_count");
+    scenario.await(altered.writeAsync(Write.update(key, widened.addValue(10L))));
+    scenario.deliverMessages();
+
+    assertThat(scenario.await(result).isApplied()).isTrue();
+    assertThat(scenario.await(altered.lookupRowAsync(key)).orElseThrow().row().getValue(widened))
+        .isEqualTo(Integer.MAX_VALUE + 10L);
   }
 
   @Test

@@ -64,7 +64,7 @@ final class TransactionScenario {
   /** The messages that {@link #dropMessages} has taken. */
   final List<TransactionMessage> droppedMessages = new ArrayList<>();
 
-  private final Map<String, List<TransactionMessage>> injectedByHost = new HashMap<>();
+  private final List<TransactionMessage> injectedMessages = new ArrayList<>();
   private Predicate<TransactionMessage> isDropped = _ -> false;
   private int keyCount;
 
@@ -85,7 +85,7 @@ final class TransactionScenario {
     makeLeader(participant, 2);
     await(coordinator.writeAsync(setStock(ORDER_ID, INITIAL_STOCK)));
     await(participant.writeAsync(setStock(1, INITIAL_STOCK)));
-    simulation.getNetwork().setFrameFilter(this::filterFrame);
+    simulation.getNetwork().setFrameFilter((TransactionMessageFilter) this::filterMessages);
   }
 
   static Write setStock(long id, long stock) {
@@ -154,10 +154,10 @@ final class TransactionScenario {
   }
 
   /**
-   * Adds a delayed copy of a message to the next frame of messages that node 2 gets from node 1.
+   * Adds a delayed copy of a message to the next frame of messages that node 2 gets.
    */
   void injectMessage(TransactionMessage message) {
-    injectedByHost.computeIfAbsent("node2", _ -> new ArrayList<>()).add(message);
+    injectedMessages.add(message);
   }
 
   long readStock(Table table, long id) {
@@ -239,35 +239,13 @@ final class TransactionScenario {
     return new EncodedTransaction.Element(table.getInfo(), output.toByteArray());
   }
 
-  private byte[] filterFrame(String sourceHost, String targetHost, byte[] frame) {
-    if (frame[0] != FrameType.TRANSACTION_MESSAGES || frame.length == 1) {
-      return frame;
+  private List<TransactionMessage> filterMessages(String targetHost, List<TransactionMessage> messages) {
+    List<TransactionMessage> delivered = new ArrayList<>();
+    messages.forEach(message -> (isDropped.test(message) ? droppedMessages : delivered).add(message));
+    if (targetHost.equals("node2")) {
+      delivered.addAll(injectedMessages);
+      injectedMessages.clear();
     }
-    var input = new ByteReader(frame, 1, frame.length - 1);
-    var output = new ByteWriter();
-    output.writeByte(FrameType.TRANSACTION_MESSAGES);
-    try {
-      while (input.hasRemaining()) {
-        int hopCount = input.readVarInt();
-        TransactionMessage message = TransactionMessageCodec.readMessage(input);
-        if (isDropped.test(message)) {
-          droppedMessages.add(message);
-        } else {
-          output.writeVarInt(hopCount);
-          TransactionMessageCodec.writeMessage(output, message);
-        }
-      }
-    } catch (MalformedDataException e) {
-      // The frame returns redirected messages, in another layout.
-      return frame;
-    }
-    if (sourceHost.equals("node1")) {
-      for (TransactionMessage message : injectedByHost.getOrDefault(targetHost, List.of())) {
-        output.writeVarInt(0);
-        TransactionMessageCodec.writeMessage(output, message);
-      }
-      injectedByHost.remove(targetHost);
-    }
-    return output.toByteArray();
+    return delivered;
   }
 }
