@@ -1,5 +1,7 @@
 package io.lodestar.server.bucket.transaction;
 
+import org.jspecify.annotations.Nullable;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteReader;
@@ -45,6 +47,17 @@ public record AttemptId(long groupId, int epoch, long term, long counter) {
     output.writeVarInt(epoch);
     output.writeVarLong(term);
     output.writeVarLong(counter);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof AttemptId id && counter == id.counter && groupId == id.groupId && term == id.term && epoch == id.epoch;
+  }
+
+  /** Each term's counter starts at random, so it suffices. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(counter);
   }
 
   @Override

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** A transaction at its coordinator's leader, through all of its attempts. */
 final class CoordinatedTransaction {
   enum Phase {
+    /** It waits for the {@link AttemptLimiter}. */
+    QUEUED,
     BACKING_OFF,
     PROBING,
     PREPARING,
@@ -60,11 +62,14 @@ final class CoordinatedTransaction {
 
   @Nullable CommitDecision decision;
   AttemptId attempt;
-  Phase phase = Phase.BACKING_OFF;
+  Phase phase = Phase.QUEUED;
   long cutNumber;
   long phaseStartNanos;
   long nextRepetitionNanos;
   int timeoutCount;
+
+  /** Whether the {@link AttemptLimiter} counts it. */
+  boolean isLimited;
 
   CoordinatedTransaction(AttemptId attempt, long[] groupIds, long startNanos) {
     this.attempt = attempt;
@@ -79,7 +84,7 @@ final class CoordinatedTransaction {
   }
 
   boolean isUndecided() {
-    return phase == Phase.BACKING_OFF || phase == Phase.PROBING || phase == Phase.PREPARING;
+    return phase == Phase.QUEUED || phase == Phase.BACKING_OFF || phase == Phase.PROBING || phase == Phase.PREPARING;
   }
 
   /** Returns the part of {@code groupId} if its answer is awaited, and otherwise -1. */

@@ -25,7 +25,7 @@ final class IncrementOutcomes {
   /** Returns whether every increment's guards hold under all outcomes of the others. */
   boolean areAllGuardsSafe() {
     for (SharedIncrement increment : increments.elementSet()) {
-      for (SharedIncrement.Guard guard : increment.guards()) {
+      for (SharedIncrement.Guard guard : increment.getGuards()) {
         if (canYield(guard, increment.getAmount(guard.column()), false)) {
           return false;
         }
@@ -36,7 +36,7 @@ final class IncrementOutcomes {
 
   /** Returns whether a guard of {@code increment}, which is not pending, holds under no outcome. */
   boolean isCertainToFail(SharedIncrement increment) {
-    return increment.guards().stream().anyMatch(guard -> !canYield(guard, BigDecimal.ZERO, true));
+    return increment.getGuards().stream().anyMatch(guard -> !canYield(guard, BigDecimal.ZERO, true));
   }
 
   /** {@code ownAmount} is the part of the pending additions that never precedes {@code guard}. */
@@ -45,7 +45,7 @@ final class IncrementOutcomes {
     if (row.isNull(column)) {
       // An addition turns null into a number, after which any result is possible.
       return guard.threshold() != null
-          || increments.elementSet().stream().anyMatch(other -> other.amounts().containsKey(column))
+          || increments.elementSet().stream().anyMatch(other -> other.addsTo(column))
           || (guard.operator() == Comparison.Operator.IS_NULL) == result;
     }
     BigDecimal threshold = guard.threshold();

@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ final class ReservationTable implements ChangeGate {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The oldest claims suffice for progress, and each costs every prepare on its row. */
-  private static final int MAX_CLAIMS_PER_ROW = 32;
+  private static final int MAX_CLAIMS_PER_ROW = TransactionMessage.Conflict.UNCLAIMED;
 
   /** Bounds the work of a check. Equal increments count once. */
   private static final int MAX_DISTINCT_INCREMENTS_PER_ROW = 512;
@@ -51,7 +50,7 @@ final class ReservationTable implements ChangeGate {
   private static final int MAX_SHARED_ROW_BYTES = 32 << 10;
 
   /** What a part needs of one row. {@code increment} is null for an exclusive lock. */
-  record Intent(ByteBuffer key, @Nullable SharedIncrement increment) {}
+  record Intent(RowKey key, @Nullable SharedIncrement increment) {}
 
   private record Claim(Claimant claimant, @Nullable SharedIncrement increment) {}
 
@@ -69,7 +68,7 @@ final class ReservationTable implements ChangeGate {
   }
 
   private static final class ReservedRow {
-    final ByteBuffer key;
+    final RowKey key;
     final Multiset<SharedIncrement> increments = LinkedHashMultiset.create(1);
 
     /** Oldest first. */
@@ -81,7 +80,7 @@ final class ReservationTable implements ChangeGate {
     int lockCount;
     long progressNanos;
 
-    ReservedRow(ByteBuffer key) {
+    ReservedRow(RowKey key) {
       this.key = key;
     }
 
@@ -91,7 +90,7 @@ final class ReservationTable implements ChangeGate {
   }
 
   private final LeaderScope scope;
-  private final Map<ByteBuffer, ReservedRow> rows = new HashMap<>();
+  private final Map<RowKey, ReservedRow> rows = new HashMap<>();
   private final Long2ObjectMap<Claimant> claimants = new Long2ObjectLinkedOpenHashMap<>(0);
   private final RowImage image = new RowImage();
   private OperationReader operation;
@@ -120,10 +119,10 @@ final class ReservationTable implements ChangeGate {
 
   /** Returns one intent for each row of a valid part. */
   List<Intent> listIntents(byte[] write) {
-    Map<ByteBuffer, Intent> intents = new LinkedHashMap<>(2);
+    Map<RowKey, Intent> intents = new LinkedHashMap<>(2);
     for (operation.wrap(write, 0, write.length); operation.next(); ) {
       Intent intent =
-          intents.computeIfAbsent(copyKey(), key -> new Intent(key, SharedIncrement.createEmpty()));
+          intents.computeIfAbsent(copyKey(), key -> new Intent(key, new SharedIncrement()));
       SharedIncrement increment = intent.increment();
       if (increment != null && !increment.tryAddOperation(scope.getSchema(), operation)) {
         intents.put(intent.key(), new Intent(intent.key(), null));
@@ -139,7 +138,7 @@ final class ReservationTable implements ChangeGate {
     for (int index = 0; index <= failure.operationIndex(); index++) {
       checkState(operation.next(), "the part has no operation %s", index);
     }
-    ByteBuffer key = copyKey();
+    RowKey key = copyKey();
     operation.releaseInput();
     ReservedRow row = rows.get(key);
     if (row == null || !row.isHeld()) {
@@ -223,7 +222,7 @@ final class ReservationTable implements ChangeGate {
 
   @Override
   public boolean admitChange(byte[] key, int keyOffset, int keyLength) {
-    ReservedRow row = rows.isEmpty() ? null : rows.get(ByteBuffer.wrap(key, keyOffset, keyLength));
+    ReservedRow row = rows.isEmpty() ? null : rows.get(RowKey.copyOf(key, keyOffset, keyLength));
     if (row == null || !row.isHeld() || (row.lockCount == 0 && isSafe(row.key, row.increments))) {
       return true;
     }
@@ -294,16 +293,15 @@ final class ReservationTable implements ChangeGate {
     return isSafe;
   }
 
-  private boolean isSafe(ByteBuffer key, Multiset<SharedIncrement> increments) {
+  private boolean isSafe(RowKey key, Multiset<SharedIncrement> increments) {
     return wrapSharedRow(key) && new IncrementOutcomes(rowReader, increments).areAllGuardsSafe();
   }
 
   /** Points {@link #rowReader} at the current row, or returns false if that cannot be shared. */
-  @SuppressWarnings("ByteBufferBackingArray") // copyKey wraps a whole array.
-  private boolean wrapSharedRow(ByteBuffer keyBuffer) {
-    byte[] key = keyBuffer.array();
+  private boolean wrapSharedRow(RowKey rowKey) {
+    byte[] key = rowKey.bytes();
     boolean isLoaded =
-        scope.overlay().find(Schema.hashKey(key, 0, key.length), key, 0, key.length, image)
+        scope.overlay().find(rowKey.hash(), key, 0, key.length, image)
             || scope.rows().find(key, 0, key.length, image);
     if (!isLoaded || image.version == RowImage.ABSENT || image.valueLength > MAX_SHARED_ROW_BYTES) {
       return false;
@@ -354,9 +352,7 @@ final class ReservationTable implements ChangeGate {
     }
   }
 
-  private ByteBuffer copyKey() {
-    int offset = operation.getKeyOffset();
-    return ByteBuffer.wrap(
-        Arrays.copyOfRange(operation.getArray(), offset, offset + operation.getKeyLength()));
+  private RowKey copyKey() {
+    return RowKey.copyOf(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
   }
 }

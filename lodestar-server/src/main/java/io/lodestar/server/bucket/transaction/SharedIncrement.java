@@ -19,12 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a transaction's operations do to one row, if they only add to integer and decimal columns.
  * Such operations commute, so several can be pending at once.
- *
- * @param amounts by column, the sum of the additions
- * @param guards the conditions on the row before the first operation, which include the types'
- *     ranges
  */
-record SharedIncrement(Map<Integer, BigDecimal> amounts, List<Guard> guards) {
+final class SharedIncrement {
   /**
    * A comparison of a column.
    *
@@ -40,8 +36,31 @@ record SharedIncrement(Map<Integer, BigDecimal> amounts, List<Guard> guards) {
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
-  static SharedIncrement createEmpty() {
-    return new SharedIncrement(new Int2ObjectArrayMap<>(1), new ArrayList<>(2));
+  /** By column, the sum of the additions. */
+  private final Map<Integer, BigDecimal> amounts = new Int2ObjectArrayMap<>(1);
+
+  /** The conditions on the row before the first operation, which include the types' ranges. */
+  private final List<Guard> guards = new ArrayList<>(2);
+
+  /** Computed as operations are added, so that a release reads no guard from memory. */
+  private int hash;
+
+  List<Guard> getGuards() {
+    return guards;
+  }
+
+  boolean addsTo(int column) {
+    return amounts.containsKey(column);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SharedIncrement increment && amounts.equals(increment.amounts) && guards.equals(increment.guards);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
   }
 
   /** Returns the value of an integer or decimal cell. */
@@ -104,7 +123,9 @@ record SharedIncrement(Map<Integer, BigDecimal> amounts, List<Guard> guards) {
 
   /** Adds a comparison of the value after the additions so far. */
   private void addBound(int column, Comparison.Operator operator, BigDecimal constant) {
-    guards.add(new Guard(column, operator, constant.subtract(getAmount(column)), NO_CELL));
+    BigDecimal threshold = constant.subtract(getAmount(column));
+    guards.add(new Guard(column, operator, threshold, NO_CELL));
+    hash = 31 * hash + threshold.hashCode();
   }
 
   private static BigDecimal computeLimit(DataType type, boolean isUpper) {

@@ -23,6 +23,7 @@ public final class TransactionContext {
   private final EventLoop loop;
   private final ClusterClock clock;
   private final BooleanSupplier isWalFull;
+  private final AttemptLimiter limiter;
   private final TransactionMetrics metrics = new TransactionMetrics();
   private final Set<LeaderTransactions> activeLeaders = new LinkedHashSet<>();
   private @Nullable TransactionRouter router;
@@ -33,6 +34,7 @@ public final class TransactionContext {
     this.loop = loop;
     this.clock = clock;
     this.isWalFull = isWalFull;
+    limiter = new AttemptLimiter(loop);
   }
 
   /** Precedes the opening of any bucket. */
@@ -69,6 +71,10 @@ public final class TransactionContext {
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  AttemptLimiter getLimiter() {
+    return limiter;
   }
 
   long readTimeMicros() {

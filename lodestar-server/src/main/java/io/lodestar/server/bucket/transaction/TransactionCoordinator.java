@@ -63,7 +63,10 @@ final class TransactionCoordinator {
   /** Well below the timeout of a claim, which each retry renews. */
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long MAX_UNCLAIMED_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final LeaderScope scope;
+  private final AttemptLimiter limiter;
   private final Set<CoordinatedTransaction> transactions = new LinkedHashSet<>();
 
   /** The attempts that may still commit, and the decided ones until their completion applies. */
@@ -79,6 +82,7 @@ final class TransactionCoordinator {
 
   TransactionCoordinator(LeaderScope scope) {
     this.scope = scope;
+    limiter = scope.context().getLimiter();
     nextCounter = scope.context().getLoop().getRandom().nextLong(1L << 34);
     scope.table().getDecisions().forEach(this::adoptDecision);
   }
@@ -109,7 +113,7 @@ final class TransactionCoordinator {
     transaction.request =
         new Request(responder, batch, parts, scope.context().createSeniority(batch.sessionId()));
     transactions.add(transaction);
-    startAttempt(transaction, Phase.PREPARING);
+    limiter.enter(transaction, () -> startAttempt(transaction, Phase.PREPARING));
   }
 
   void handleReport(TransactionMessage.Report report) {
@@ -152,7 +156,14 @@ final class TransactionCoordinator {
   void sweep(long nowNanos) {
     for (CoordinatedTransaction transaction : List.copyOf(transactions)) {
       Request request = transaction.request;
-      if (request != null && nowNanos - transaction.startNanos > REPETITION_INTERVAL_NANOS) {
+      // A repetition without an answer indicates a fault.
+      if (transaction.isLimited && nowNanos - transaction.phaseStartNanos > 2 * REPETITION_INTERVAL_NANOS) {
+        limiter.leave(transaction);
+      }
+      if (request != null
+          && !transaction.isLimited
+          && transaction.phase != Phase.QUEUED
+          && nowNanos - transaction.startNanos > REPETITION_INTERVAL_NANOS) {
         request.responder = scope.context().detachRequest(request.responder, request.batch);
       }
       if (transaction.isUndecided() && transaction.getRequest().batch.isExpired(nowNanos)) {
@@ -178,6 +189,7 @@ final class TransactionCoordinator {
     String message = "the leader stepped down";
     refuseUndecided(Refusal.NOT_LEADER, leaderId, message);
     for (CoordinatedTransaction transaction : transactions) {
+      limiter.leave(transaction);
       Request request = transaction.request;
       if (request != null) {
         request.responder.refuseBatch(request.batch, Refusal.LEADERSHIP_LOST, leaderId, message);
@@ -316,8 +328,11 @@ final class TransactionCoordinator {
     abortAttempt(transaction, /* endsClaims= */ false);
     transaction.phase = Phase.BACKING_OFF;
     EventLoop loop = scope.context().getLoop();
+    // Thousands may wait for one lock, so those without a claim ask ever more rarely.
     long limitNanos =
-        Math.min(MIN_BACKOFF_NANOS + rank * BACKOFF_NANOS_PER_RANK, MAX_BACKOFF_NANOS);
+        rank < Conflict.UNCLAIMED
+            ? Math.min(MIN_BACKOFF_NANOS + rank * BACKOFF_NANOS_PER_RANK, MAX_BACKOFF_NANOS)
+            : Math.clamp((scope.getNanoTime() - transaction.startNanos) / 4, MAX_BACKOFF_NANOS, MAX_UNCLAIMED_BACKOFF_NANOS);
     loop.schedule(
         loop.getRandom().nextLong(limitNanos / 2, limitNanos),
         () -> {
@@ -329,6 +344,7 @@ final class TransactionCoordinator {
 
   /** Needs no proof of leadership, because only this term could have committed the attempt. */
   private void abortAttempt(CoordinatedTransaction transaction, boolean endsClaims) {
+    limiter.leave(transaction);
     attempts.remove(transaction.attempt);
     transaction.awaitedParts.clear();
     long endedOwnerId = endsClaims ? transaction.getRequest().seniority.ownerId() : 0;
@@ -387,6 +403,7 @@ final class TransactionCoordinator {
       return;
     }
     transaction.phase = Phase.ENDING;
+    limiter.leave(transaction);
     long[] lostGroupIds =
         IntStream.range(0, transaction.offsets.length)
             .filter(index -> transaction.offsets[index] == Resolved.LOST)

@@ -77,6 +77,9 @@ public sealed interface TransactionMessage {
    * @param rank how many older claims are ahead, or {@link #STALLED}
    */
   record Conflict(AttemptId attempt, long groupId, int rank) implements Report {
+    /** From this rank on, the transaction has no claim on the row to renew. */
+    public static final int UNCLAIMED = 32;
+
     /** The wait may be long, so the transaction must not keep claims in other buckets. */
     public static final int STALLED = 1000;
   }

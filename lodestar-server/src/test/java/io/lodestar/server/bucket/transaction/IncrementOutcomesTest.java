@@ -92,7 +92,7 @@ class IncrementOutcomesTest {
   }
 
   private static SharedIncrement toIncrement(List<Step> part) {
-    SharedIncrement increment = SharedIncrement.createEmpty();
+    SharedIncrement increment = new SharedIncrement();
     for (Step step : part) {
       BigDecimal bound = step.operator().hasOperand() ? BigDecimal.valueOf(step.bound(), 1) : null;
       var output = new ByteWriter();

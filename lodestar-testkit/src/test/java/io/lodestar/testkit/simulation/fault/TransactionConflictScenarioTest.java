@@ -1,5 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.server.bucket.transaction.TransactionMessage;
+
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.INITIAL_STOCK;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.ORDER_ID;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.addStock;
@@ -55,6 +57,18 @@ class TransactionConflictScenarioTest {
     assertThat(results).filteredOn(new TransactionResult.GuardFailed(0)::equals).hasSize(900);
     assertThat(scenario.readStock(participant, 1)).isZero();
     assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 100);
+  }
+
+  @Test
+  void overloadWaitsAtTheCoordinatorAndHoldsNoRows() {
+    scenario.dropMessages(TransactionMessage.Prepare.class::isInstance);
+    var calls = Stream.generate(() -> scenario.commit(addStock(1, 1))).limit(3000).toList();
+    scenario.runMillis(150);
+
+    assertThat(scenario.droppedMessages).hasSize(2048);
+    scenario.deliverMessages();
+    assertThat(calls.stream().map(scenario::await)).allMatch(TransactionResult::isApplied);
+    assertThat(scenario.countEvents(Event.TIMEOUT)).isZero();
   }
 
   @Test
