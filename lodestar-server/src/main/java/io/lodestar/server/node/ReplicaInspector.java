@@ -1,7 +1,5 @@
 package io.lodestar.server.node;
 
-import io.lodestar.server.bucket.transaction.AttemptId;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
@@ -19,6 +17,7 @@ import io.lodestar.core.security.Permission;
 import io.lodestar.raft.RaftLogSummary;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.log.Entries;
+import io.lodestar.server.bucket.transaction.AttemptId;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
@@ -114,7 +113,12 @@ final class ReplicaInspector {
 
   /** Runs on the bucket's loop. It omits those that only unapplied entries have. */
   private static List<String> listTransactions(Bucket bucket, Set<Long> groupIds) {
-    return bucket.getTransactionTable().listAttempts(groupIds, groupIds.contains(bucket.getGroupId())).stream().map(AttemptId::toString).toList();
+    return bucket
+        .getTransactionTable()
+        .listAttempts(groupIds, groupIds.contains(bucket.getGroupId()))
+        .stream()
+        .map(AttemptId::toString)
+        .toList();
   }
 
   private CompletableFuture<Empty> startLogs(StartLogs request) {

@@ -53,7 +53,7 @@ public final class TransactionExchange implements TransactionRouter, FrameHandle
   private final NodeContext node;
   private final Shard shard;
   private final EventLoop loop;
-  private final LeaderLocator locator;
+  private final LeaderCache locator;
 
   /** By node id in the high half, and shard index in the low half. */
   private final Long2ObjectMap<TransactionLink> links = new Long2ObjectLinkedOpenHashMap<>();
@@ -71,7 +71,7 @@ public final class TransactionExchange implements TransactionRouter, FrameHandle
     this.node = node;
     this.shard = shard;
     loop = shard.getLoop();
-    locator = new LeaderLocator(node, shard, fetcher, this::sendUnroutedMessages);
+    locator = new LeaderCache(node, shard, fetcher, this::sendUnroutedMessages);
   }
 
   /** Runs on the shard's loop, before any bucket opens. */

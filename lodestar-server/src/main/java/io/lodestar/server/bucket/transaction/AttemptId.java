@@ -1,7 +1,5 @@
 package io.lodestar.server.bucket.transaction;
 
-import org.jspecify.annotations.Nullable;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteReader;
@@ -9,6 +7,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.metadata.GroupIds;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to commit a transaction. Only the leader of that term can decide to commit it.
@@ -51,7 +50,11 @@ public record AttemptId(long groupId, int epoch, long term, long counter) {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof AttemptId id && counter == id.counter && groupId == id.groupId && term == id.term && epoch == id.epoch;
+    return other instanceof AttemptId id
+        && counter == id.counter
+        && groupId == id.groupId
+        && term == id.term
+        && epoch == id.epoch;
   }
 
   /** Each term's counter starts at random, so it suffices. */

@@ -1,14 +1,15 @@
 package io.lodestar.server.bucket.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Bounds the parts of the first attempts that a shard coordinates at once. Messages need no credit,
- * so an overload would otherwise queue at the participants, where it holds rows and times out.
- * Here it holds only its clients' credit.
+ * so an overload would otherwise queue at the participants, where it holds rows and times out. Here
+ * it holds only its clients' credit.
  */
 final class AttemptLimiter {
   /** About 100 ms of a shard's work. */

@@ -84,7 +84,10 @@ final class CoordinatedTransaction {
   }
 
   boolean isUndecided() {
-    return phase == Phase.QUEUED || phase == Phase.BACKING_OFF || phase == Phase.PROBING || phase == Phase.PREPARING;
+    return phase == Phase.QUEUED
+        || phase == Phase.BACKING_OFF
+        || phase == Phase.PROBING
+        || phase == Phase.PREPARING;
   }
 
   /** Returns the part of {@code groupId} if its answer is awaited, and otherwise -1. */

@@ -36,7 +36,8 @@ final class IncrementOutcomes {
 
   /** Returns whether a guard of {@code increment}, which is not pending, holds under no outcome. */
   boolean isCertainToFail(SharedIncrement increment) {
-    return increment.getGuards().stream().anyMatch(guard -> !canYield(guard, BigDecimal.ZERO, true));
+    return increment.getGuards().stream()
+        .anyMatch(guard -> !canYield(guard, BigDecimal.ZERO, true));
   }
 
   /** {@code ownAmount} is the part of the pending additions that never precedes {@code guard}. */

@@ -1,8 +1,8 @@
 package io.lodestar.server.bucket.transaction;
 
+import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.lodestar.core.schema.Schema;
 
 /** An encoded primary key with its hash, which a reservation needs several times. */
 @SuppressWarnings("ArrayRecordComponent")

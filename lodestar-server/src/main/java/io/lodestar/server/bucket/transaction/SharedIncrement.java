@@ -55,7 +55,9 @@ final class SharedIncrement {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof SharedIncrement increment && amounts.equals(increment.amounts) && guards.equals(increment.guards);
+    return other instanceof SharedIncrement increment
+        && amounts.equals(increment.amounts)
+        && guards.equals(increment.guards);
   }
 
   @Override

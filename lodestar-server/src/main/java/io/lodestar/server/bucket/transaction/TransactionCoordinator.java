@@ -157,7 +157,8 @@ final class TransactionCoordinator {
     for (CoordinatedTransaction transaction : List.copyOf(transactions)) {
       Request request = transaction.request;
       // A repetition without an answer indicates a fault.
-      if (transaction.isLimited && nowNanos - transaction.phaseStartNanos > 2 * REPETITION_INTERVAL_NANOS) {
+      if (transaction.isLimited
+          && nowNanos - transaction.phaseStartNanos > 2 * REPETITION_INTERVAL_NANOS) {
         limiter.leave(transaction);
       }
       if (request != null
@@ -332,7 +333,10 @@ final class TransactionCoordinator {
     long limitNanos =
         rank < Conflict.UNCLAIMED
             ? Math.min(MIN_BACKOFF_NANOS + rank * BACKOFF_NANOS_PER_RANK, MAX_BACKOFF_NANOS)
-            : Math.clamp((scope.getNanoTime() - transaction.startNanos) / 4, MAX_BACKOFF_NANOS, MAX_UNCLAIMED_BACKOFF_NANOS);
+            : Math.clamp(
+                (scope.getNanoTime() - transaction.startNanos) / 4,
+                MAX_BACKOFF_NANOS,
+                MAX_UNCLAIMED_BACKOFF_NANOS);
     loop.schedule(
         loop.getRandom().nextLong(limitNanos / 2, limitNanos),
         () -> {

@@ -1,10 +1,5 @@
 package io.lodestar.server.bucket.transaction;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
@@ -13,10 +8,14 @@ import io.lodestar.server.bucket.log.AppliedEntry;
 import io.lodestar.server.bucket.log.BucketStateModule;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.EpochStart;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The committed state of a bucket's unfinished transactions, and its records. A participant keeps a
@@ -71,7 +70,9 @@ public final class TransactionTable implements BucketStateModule {
             Stream.concat(prepares.keySet().stream(), resolvedOffsets.keySet().stream())
                 .filter(attempt -> isOwnGroupListed || groupIds.contains(attempt.groupId())),
             decisions.entrySet().stream()
-                .filter(entry -> Arrays.stream(entry.getValue().groupIds()).anyMatch(groupIds::contains))
+                .filter(
+                    entry ->
+                        Arrays.stream(entry.getValue().groupIds()).anyMatch(groupIds::contains))
                 .map(Map.Entry::getKey))
         .distinct()
         .toList();

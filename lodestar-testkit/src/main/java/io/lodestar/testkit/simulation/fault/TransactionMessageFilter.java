@@ -1,17 +1,17 @@
 package io.lodestar.testkit.simulation.fault;
 
-import java.util.ArrayList;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.server.bucket.transaction.TransactionMessage;
+import io.lodestar.server.bucket.transaction.TransactionMessageCodec;
+import io.lodestar.testkit.simulation.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import io.lodestar.testkit.simulation.SimulatedNetwork;
-import io.lodestar.server.bucket.transaction.TransactionMessage;
-import io.lodestar.server.bucket.transaction.TransactionMessageCodec;
 
-import java.util.IdentityHashMap;
 /** Edits the messages in the frames between shards, which TCP alone rarely loses or repeats. */
 interface TransactionMessageFilter extends SimulatedNetwork.FrameFilter {
   /** Returns the messages to deliver in the place of one frame's. */
@@ -28,7 +28,8 @@ interface TransactionMessageFilter extends SimulatedNetwork.FrameFilter {
       List<TransactionMessage> delivered = new ArrayList<>(messages);
       delivered.removeIf(_ -> random.nextDouble() < lossProbability);
       while (random.nextDouble() < repetitionProbability) {
-        delivered.add(sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), recentCount))));
+        delivered.add(
+            sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), recentCount))));
       }
       return delivered;
     };

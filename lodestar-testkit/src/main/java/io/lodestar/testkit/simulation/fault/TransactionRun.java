@@ -1,10 +1,5 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.core.schema.DataType;
-import io.lodestar.core.schema.SchemaChange;
-
-import io.lodestar.testkit.simulation.SimulatedNetwork;
-
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
@@ -14,10 +9,13 @@ import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
 import io.lodestar.core.admin.TransactionRpcs.State;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.testkit.simulation.SimulatedNetwork;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
@@ -119,8 +117,8 @@ final class TransactionRun {
         new FaultSchedule(
             cluster, workload, kinds, Duration.ofMillis(RandomRun.pick(random, 300, 800, 2000)));
     if (random.nextBoolean()) {
- simulation.getNetwork().setFrameFilter(TransactionMessageFilter.createRandom(random.split()));
-}
+      simulation.getNetwork().setFrameFilter(TransactionMessageFilter.createRandom(random.split()));
+    }
     scheduleTransactionFault();
     simulation.runFor(Duration.ofMillis(random.nextInt(3000, 10_000)));
     areFaultsStopped = true;
@@ -225,7 +223,8 @@ final class TransactionRun {
       logger.info("Dropping a table");
       admin.dropTableAsync(TransactionLoad.TABLE_NAMES.getLast());
     } else if (choice < 7) {
-      admin.alterColumnsAsync(TransactionLoad.TABLE_NAMES.get(random.nextInt(2)), drawSchemaChange());
+      admin.alterColumnsAsync(
+          TransactionLoad.TABLE_NAMES.get(random.nextInt(2)), drawSchemaChange());
     } else if (choice < 9) {
       load.killClient();
     } else if (!leaders.isEmpty()) {
@@ -254,7 +253,13 @@ final class TransactionRun {
                   && findUnfinishedBucket().isEmpty()
                   && cluster.countRequestBytes() == 0);
     } catch (AssertionError e) {
-      throw new AssertionError("unfinished: %s; credit: %d bytes, of which shards hold %d".formatted(findUnfinishedBucket(), cluster.countRequestBytes(), streamShards().mapToLong(Shard::getRequestBytes).sum()), e);
+      throw new AssertionError(
+          "unfinished: %s; credit: %d bytes, of which shards hold %d"
+              .formatted(
+                  findUnfinishedBucket(),
+                  cluster.countRequestBytes(),
+                  streamShards().mapToLong(Shard::getRequestBytes).sum()),
+          e);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.server.bucket.transaction.TransactionMessage;
-
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.INITIAL_STOCK;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.ORDER_ID;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.addStock;
@@ -21,6 +19,7 @@ import io.lodestar.client.TransactionResult;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.transaction.TransactionMessage;
 import io.lodestar.server.bucket.transaction.TransactionMetrics.Event;
 import java.time.Duration;
 import java.util.List;

@@ -1,12 +1,5 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.client.Admin;
-import io.lodestar.core.schema.DataType;
-import io.lodestar.client.NumericField;
-import io.lodestar.core.schema.SchemaChange;
-import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
-import io.lodestar.client.Table;
-
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.INITIAL_STOCK;
 import static io.lodestar.testkit.simulation.fault.TransactionScenario.ORDER_ID;
@@ -18,8 +11,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.lodestar.client.Admin;
 import io.lodestar.client.Field;
+import io.lodestar.client.NumericField;
 import io.lodestar.client.Row;
+import io.lodestar.client.Table;
 import io.lodestar.client.TransactionResult;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
@@ -30,10 +26,13 @@ import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
 import io.lodestar.core.admin.TransactionRpcs.State;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import io.lodestar.server.bucket.transaction.TransactionMessage;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.transaction.StockTables;
 import java.util.ArrayList;
@@ -231,13 +230,24 @@ class TransactionFaultScenarioTest {
     Row key = Row.of(StockTables.ID, 1L);
     NumericField<Integer> soldCount = Field.ofInt("sold_count");
     scenario.await(admin.addColumnAsync("inventory", Column.parse("sold_count INT")));
-    scenario.await(scenario.participant.writeAsync(Write.update(key, soldCount.setValue(Integer.MAX_VALUE - 1))));
+    scenario.await(
+        scenario.participant.writeAsync(
+            Write.update(key, soldCount.setValue(Integer.MAX_VALUE - 1))));
     var result =
-        scenario.commitUntilDecided(Write.update(key, soldCount.addValue(1)).withGuard(StockTables.STOCK.isAtLeast(1L)));
+        scenario.commitUntilDecided(
+            Write.update(key, soldCount.addValue(1)).withGuard(StockTables.STOCK.isAtLeast(1L)));
 
-    scenario.await(admin.alterColumnsAsync("inventory", new SchemaChange.WidenColumn("sold_count", DataType.BIGINT)));
+    scenario.await(
+        admin.alterColumnsAsync(
+            "inventory", new SchemaChange.WidenColumn("sold_count", DataType.BIGINT)));
     scenario.await(admin.alterColumnsAsync("inventory", new SchemaChange.DropColumn("stock")));
-    Table altered = scenario.await(scenario.cluster.startClient(SimulatedCluster.TIMEOUT).client().openTableAsync("inventory"));
+    Table altered =
+        scenario.await(
+            scenario
+                .cluster
+                .startClient(SimulatedCluster.TIMEOUT)
+                .client()
+                .openTableAsync("inventory"));
     NumericField<Long> widened = Field.ofLong("sold_count");
     scenario.await(altered.writeAsync(Write.update(key, widened.addValue(10L))));
     scenario.deliverMessages();

@@ -16,18 +16,14 @@ import io.lodestar.client.internal.transaction.TransactionAdmin;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
-import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.EncodedTransaction;
-import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.transaction.TransactionMessage;
-import io.lodestar.server.bucket.transaction.TransactionMessageCodec;
 import io.lodestar.server.bucket.transaction.TransactionMetrics;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -35,7 +31,6 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.transaction.StockTables;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -153,9 +148,7 @@ final class TransactionScenario {
     isDropped = _ -> false;
   }
 
-  /**
-   * Adds a delayed copy of a message to the next frame of messages that node 2 gets.
-   */
+  /** Adds a delayed copy of a message to the next frame of messages that node 2 gets. */
   void injectMessage(TransactionMessage message) {
     injectedMessages.add(message);
   }
@@ -239,9 +232,11 @@ final class TransactionScenario {
     return new EncodedTransaction.Element(table.getInfo(), output.toByteArray());
   }
 
-  private List<TransactionMessage> filterMessages(String targetHost, List<TransactionMessage> messages) {
+  private List<TransactionMessage> filterMessages(
+      String targetHost, List<TransactionMessage> messages) {
     List<TransactionMessage> delivered = new ArrayList<>();
-    messages.forEach(message -> (isDropped.test(message) ? droppedMessages : delivered).add(message));
+    messages.forEach(
+        message -> (isDropped.test(message) ? droppedMessages : delivered).add(message));
     if (targetHost.equals("node2")) {
       delivered.addAll(injectedMessages);
       injectedMessages.clear();

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A shard's guesses of the leaders of all buckets. Used on its loop. */
-final class LeaderLocator {
+final class LeaderCache {
   private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The hosts of a table's buckets, for a node whose metadata lacks them. */
@@ -40,7 +40,7 @@ final class LeaderLocator {
   private final Long2IntMap leaderIds = new Long2IntOpenHashMap();
   private final Map<Integer, FetchedTable> fetchedTables = new HashMap<>();
 
-  LeaderLocator(NodeContext node, Shard shard, PlacementFetcher fetcher, Runnable onFetched) {
+  LeaderCache(NodeContext node, Shard shard, PlacementFetcher fetcher, Runnable onFetched) {
     this.node = node;
     this.shard = shard;
     this.fetcher = fetcher;
