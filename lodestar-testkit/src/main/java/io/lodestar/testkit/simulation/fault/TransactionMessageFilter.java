@@ -9,7 +9,6 @@ import io.lodestar.testkit.simulation.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** Edits the messages in the frames between shards, which TCP alone rarely loses or repeats. */
@@ -40,7 +39,7 @@ interface TransactionMessageFilter extends SimulatedNetwork.FrameFilter {
     if (frame[0] != FrameType.TRANSACTION_MESSAGES) {
       return frame;
     }
-    Map<TransactionMessage, Integer> hopCounts = new IdentityHashMap<>();
+    var hopCounts = new IdentityHashMap<TransactionMessage, Integer>();
     List<TransactionMessage> messages = new ArrayList<>();
     for (var input = new ByteReader(frame, 1, frame.length - 1); input.hasRemaining(); ) {
       int hopCount = input.readVarInt();
