@@ -80,7 +80,14 @@ public final class StreamVerifier {
 
   /** Returns the kind of write that made an insert or an update. */
   static WriteKind getWriteKind(TableModel table, Change change) {
-    long writeId = change.getRow().getLong(table.getWriteIdColumn());
+    int column = table.getWriteIdColumn();
+    long writeId = change.getRow().getLong(column);
+    WriteKind increment = table.getIncrementKind();
+    if (increment != null
+        && change.getType() == Change.Type.UPDATE
+        && change.getBeforeImageSource(column).getLong(column) == writeId) {
+      return increment;
+    }
     return table.getWriteKind(WriteIds.getOperationIndex(writeId));
   }
 

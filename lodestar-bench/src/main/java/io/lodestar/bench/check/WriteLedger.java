@@ -124,7 +124,7 @@ public final class WriteLedger {
 
   /**
    * Returns the window's changes that match an unknown write. A match by write id is certain and
-   * comes first; a delete has none, and may instead be an acknowledged delete of the same key.
+   * comes first; a delete or an increment has none, and may instead be an acknowledged one.
    */
   private List<Candidate> readCandidates(Window window, long bucketEndOffset)
       throws InterruptedException {

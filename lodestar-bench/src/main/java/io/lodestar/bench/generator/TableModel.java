@@ -28,7 +28,7 @@ public final class TableModel {
   /**
    * One kind of write.
    *
-   * @param update null unless {@code type} is an update
+   * @param update null unless {@code type} is an update or an increment
    * @param writtenColumns the key columns and the columns that get a generated value
    * @param keptColumns the columns that the write must leave unchanged
    */
@@ -48,6 +48,7 @@ public final class TableModel {
   private final Map<String, int[]> projections = new TreeMap<>();
   private final List<Query> queries = new ArrayList<>();
   private @Nullable Threshold writeCondition;
+  private @Nullable WriteKind incrementKind;
 
   /** Resolves the workload's tables. {@code nameSuffix} is appended to their names in the store. */
   public static List<TableModel> createModels(Workload workload, String nameSuffix) {
@@ -86,13 +87,16 @@ public final class TableModel {
     for (int i = 0; i < spec.operations().size(); i++) {
       Operation operation = spec.operations().get(i);
       writeKinds[i] =
-          operation.type() == Operation.Type.UPDATE
+          operation.type() == Operation.Type.UPDATE || operation.type() == Operation.Type.INCREMENT
               ? resolveUpdate(i, operation)
               : new WriteKind(
                   operation.type(),
                   null,
                   operation.type() == Operation.Type.DELETE ? keyColumns : allColumns,
                   new int[0]);
+      if (operation.type() == Operation.Type.INCREMENT) {
+        incrementKind = writeKinds[i];
+      }
     }
     spec.projections().forEach((name, names) -> projections.put(name, addIdentityColumns(names)));
     for (HistoryQuery query : spec.historyQueries()) {
@@ -103,7 +107,10 @@ public final class TableModel {
   }
 
   private WriteKind resolveUpdate(int index, Operation operation) {
-    int[] written = addIdentityColumns(operation.set());
+    int[] written =
+        operation.type() == Operation.Type.INCREMENT
+            ? Arrays.copyOf(allColumns, definition.keyColumnCount())
+            : addIdentityColumns(operation.set());
     int[] added = operation.add().keySet().stream().mapToInt(this::findIntegerColumn).toArray();
     long[] amounts = operation.add().values().stream().mapToLong(Long::longValue).toArray();
     BitSet kept = new BitSet();
@@ -197,6 +204,11 @@ public final class TableModel {
 
   public WriteKind getWriteKind(int operationIndex) {
     return writeKinds[operationIndex];
+  }
+
+  /** Returns the one kind of write that leaves the write id unchanged, if the table has it. */
+  public @Nullable WriteKind getIncrementKind() {
+    return incrementKind;
   }
 
   /** Returns the condition that the table's conditional updates share. */

@@ -64,8 +64,9 @@ final class LiveReader {
     this.checker = checker;
     this.verifier = verifier;
     writeIdColumn = table.model().getWriteIdColumn();
+    // An increment keeps the write id, and so the time, of an earlier write.
     deliveryLatency =
-        measuresDelivery
+        measuresDelivery && table.model().getIncrementKind() == null
             ? context.metrics().createRecorder(Metrics.DELIVERY_LATENCY_PREFIX + name)
             : null;
   }

@@ -17,6 +17,8 @@ import io.lodestar.bench.store.WriteListener;
 import io.lodestar.bench.workload.WorkloadTable;
 import io.lodestar.bench.workload.WorkloadTable.Operation;
 import io.lodestar.core.trace.RequestTrace;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,9 +46,11 @@ final class LoadClient {
   private static final int TRACE_INTERVAL = 64;
 
   private final RunContext context;
+  private final StoreClient client;
   private final int[] targetIndexes = new int[GROUP_SIZE];
   private final int[] operationIndexes = new int[GROUP_SIZE];
   private final long[] keyIds = new long[GROUP_SIZE];
+  private final LongSet transactionKeyIds = new LongArraySet();
   private final SplittableRandom random;
   private final Target[] targets;
   private final WeightedChoice tableChoice;
@@ -60,6 +64,7 @@ final class LoadClient {
 
   LoadClient(RunContext context, StoreClient client, SplittableRandom random) {
     this.context = context;
+    this.client = client;
     this.random = random;
     targets =
         context.tables().stream().map(table -> open(table, client, random)).toArray(Target[]::new);
@@ -113,6 +118,10 @@ final class LoadClient {
       for (int i = 0; i < rowCount && hasMore; i++) {
         hasMore = sendPreloadWrite(scheduledNanos);
       }
+    } else if (kind == RequestKind.WRITE && context.workload().hasTransactions()) {
+      for (int i = 0; i < rowCount; i++) {
+        client.sendTransaction(() -> addTransactionWrites(scheduledNanos));
+      }
     } else {
       for (int sentCount = 0; sentCount < rowCount; sentCount += GROUP_SIZE) {
         sendGroup(kind, Math.min(GROUP_SIZE, rowCount - sentCount), scheduledNanos, isBurst);
@@ -146,7 +155,32 @@ final class LoadClient {
       if (kind == RequestKind.LOOKUP) {
         sendLookup(targets[targetIndexes[i]], keyIds[i], scheduledNanos);
       } else {
-        sendWrite(targets[targetIndexes[i]], keyIds[i], operationIndexes[i], scheduledNanos);
+        sendWrite(targets[targetIndexes[i]], keyIds[i], operationIndexes[i], scheduledNanos, true);
+      }
+    }
+  }
+
+  /** A key is in a transaction once, since a failed condition is checked against the stream. */
+  private void addTransactionWrites(long scheduledNanos) {
+    for (int targetIndex = 0; targetIndex < targets.length; targetIndex++) {
+      Target target = targets[targetIndex];
+      TableModel model = target.table().model();
+      WorkloadTable spec = model.getSpec();
+      KeyChooser keys = target.table().keys();
+      transactionKeyIds.clear();
+      for (int i = 0; i < spec.perTransaction(); i++) {
+        int operationIndex = target.operations().drawIndex(random);
+        long keyId;
+        if (model.getWriteKind(operationIndex).type() == Operation.Type.INSERT) {
+          keyId = keys.takeNewKeyId();
+        } else {
+          keyId = i < spec.sharedKeys() ? i : keys.chooseKeyId(random, scheduledNanos / 1000);
+          while (!transactionKeyIds.add(keyId)) {
+            keyId = (keyId + 1) % spec.keys();
+          }
+        }
+        boolean isLast = targetIndex == targets.length - 1 && i == spec.perTransaction() - 1;
+        sendWrite(target, keyId, operationIndex, scheduledNanos, isLast);
       }
     }
   }
@@ -155,14 +189,16 @@ final class LoadClient {
     for (Target target : targets) {
       long keyId = target.table().keys().takePreloadKeyId();
       if (keyId >= 0) {
-        sendWrite(target, keyId, WriteIds.PRELOAD_OPERATION, scheduledNanos);
+        sendWrite(target, keyId, WriteIds.PRELOAD_OPERATION, scheduledNanos, true);
         return true;
       }
     }
     return false;
   }
 
-  private void sendWrite(Target target, long keyId, int operationIndex, long scheduledNanos) {
+  /** Of a transaction, only the last write {@code isCounted} in the rates and latencies. */
+  private void sendWrite(
+      Target target, long keyId, int operationIndex, long scheduledNanos, boolean isCounted) {
     Row row = target.rows().generateWrite(keyId, operationIndex, scheduledNanos / 1000);
     WriteKind kind = target.table().model().getWriteKind(operationIndex);
     TableChecker checker = target.table().checker();
@@ -172,12 +208,17 @@ final class LoadClient {
             keyId,
             checker.getKnownOffset(keyId),
             checker.digestWrite(row, operationIndex),
-            scheduledNanos);
-    writesInFlight.incrementAndGet();
+            scheduledNanos,
+            isCounted);
+    if (isCounted) {
+      writesInFlight.incrementAndGet();
+    }
     if (kind.update() != null) {
       target.store().updateRow(row, kind.update(), request);
     } else if (kind.type() == Operation.Type.DELETE) {
       target.store().deleteRow(row, request);
+    } else if (kind.type() == Operation.Type.INSERT && context.workload().hasTransactions()) {
+      target.store().insertRow(row, request);
     } else {
       target.store().upsertRow(row, request);
     }
@@ -206,9 +247,16 @@ final class LoadClient {
     private final long digest;
     private final boolean isTraced = random.nextInt(TRACE_INTERVAL) == 0;
     private final long scheduledNanos;
+    private final boolean isCounted;
 
     WriteRequest(
-        TableChecker checker, long keyId, long knownOffset, long digest, long scheduledNanos) {
+        TableChecker checker,
+        long keyId,
+        long knownOffset,
+        long digest,
+        long scheduledNanos,
+        boolean isCounted) {
+      this.isCounted = isCounted;
       this.checker = checker;
       this.keyId = keyId;
       this.knownOffset = knownOffset;
@@ -247,6 +295,11 @@ final class LoadClient {
     }
 
     @Override
+    public void onAborted() {
+      acknowledge(context.metrics().getCounter(Metrics.CONDITION_FAILED_WRITES));
+    }
+
+    @Override
     public void onRejected(String reason) {
       fail(Metrics.REJECTED_WRITES, reason);
     }
@@ -258,15 +311,19 @@ final class LoadClient {
     }
 
     private void acknowledge(LongAdder counter) {
-      writeLatency.recordValue(measureLatencyMicros(scheduledNanos));
-      counter.increment();
-      writesInFlight.decrementAndGet();
+      if (isCounted) {
+        writeLatency.recordValue(measureLatencyMicros(scheduledNanos));
+        counter.increment();
+        writesInFlight.decrementAndGet();
+      }
     }
 
     private void fail(String counterName, String reason) {
-      measureLatencyMicros(scheduledNanos);
-      context.metrics().recordError(counterName, reason);
-      writesInFlight.decrementAndGet();
+      if (isCounted) {
+        measureLatencyMicros(scheduledNanos);
+        context.metrics().recordError(counterName, reason);
+        writesInFlight.decrementAndGet();
+      }
     }
   }
 

@@ -62,7 +62,7 @@ final class ReaderSet {
       var checker = new ReaderChecker(table.checker(), reader.name(), reader.group().projection());
       if (start == Start.HISTORY) {
         Workload workload = context.workload();
-        double rate = reader.group().speed() * workload.writes().rate() * workload.getShare(spec);
+        double rate = reader.group().speed() * workload.getRowRate() * workload.getShare(spec);
         var replayer = new HistoryReplayer(context, table, reader.name(), store, checker, rate);
         replayers.add(replayer);
         threads.add(

@@ -116,12 +116,19 @@ public final class LodestarAdapter implements StoreAdapter {
     private static final long USAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Lodestar client;
+    private final TransactionCollector transaction;
 
     /** Fetched once, because the status of a large cluster is expensive. */
     private List<NodeStatus> nodes = List.of();
 
     Client(Lodestar client) {
       this.client = client;
+      transaction = new TransactionCollector(client);
+    }
+
+    @Override
+    public void sendTransaction(Runnable addWrites) {
+      transaction.sendTransaction(addWrites);
     }
 
     @Override
@@ -174,7 +181,7 @@ public final class LodestarAdapter implements StoreAdapter {
 
     @Override
     public StoreTable openTable(TableDefinition table) {
-      return new LodestarTable(client.openTable(table.name()), table);
+      return new LodestarTable(client.openTable(table.name()), table, transaction);
     }
 
     @Override

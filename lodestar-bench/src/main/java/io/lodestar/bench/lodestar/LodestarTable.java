@@ -34,8 +34,10 @@ import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.trace.RequestTrace;
@@ -62,6 +64,7 @@ final class LodestarTable implements StoreTable {
   private final TableDefinition definition;
   private final RowConverter converter;
   private final RequestBuffer requests;
+  private final TransactionCollector transaction;
   private final RowBuilder builder;
   private final OffsetFinder offsetFinder;
   private final int[] allColumns;
@@ -72,8 +75,9 @@ final class LodestarTable implements StoreTable {
   /** Used on the client's event loop. */
   private final Row lookupResult;
 
-  LodestarTable(Table table, TableDefinition definition) {
+  LodestarTable(Table table, TableDefinition definition, TransactionCollector transaction) {
     this.table = table;
+    this.transaction = transaction;
     this.definition = definition;
     converter = new RowConverter(definition);
     requests = table.newRequestBuffer();
@@ -88,7 +92,21 @@ final class LodestarTable implements StoreTable {
   @Override
   public void upsertRow(Row row, WriteListener listener) {
     converter.encodeColumns(row, allColumns, builder.clear());
-    requests.addUpsert(builder, List.of(), createCallback(listener));
+    if (transaction.isCollecting()) {
+      transaction.addOperation(
+          table, output -> OperationWriter.writeUpsert(output, builder, List.of()), listener);
+    } else {
+      requests.addUpsert(builder, List.of(), createCallback(listener));
+    }
+  }
+
+  @Override
+  public void insertRow(Row row, WriteListener listener) {
+    converter.encodeColumns(row, allColumns, builder.clear());
+    transaction.addOperation(
+        table,
+        output -> OperationWriter.writeUpsert(output, builder, List.of(Condition.ROW_ABSENT)),
+        listener);
   }
 
   @Override
@@ -97,8 +115,17 @@ final class LodestarTable implements StoreTable {
         preparedUpdates.computeIfAbsent(update.id(), _ -> prepareUpdate(update));
     converter.encodeColumns(row, keyColumns, builder.clear());
     converter.encodeColumns(row, update.setColumns(), builder);
-    requests.addUpdate(
-        builder, prepared.increments(), prepared.conditions(), createCallback(listener));
+    if (transaction.isCollecting()) {
+      transaction.addOperation(
+          table,
+          output ->
+              OperationWriter.writeUpdate(
+                  output, builder, prepared.increments(), prepared.conditions()),
+          listener);
+    } else {
+      requests.addUpdate(
+          builder, prepared.increments(), prepared.conditions(), createCallback(listener));
+    }
   }
 
   private PreparedUpdate prepareUpdate(Update update) {
@@ -124,7 +151,12 @@ final class LodestarTable implements StoreTable {
   @Override
   public void deleteRow(Row key, WriteListener listener) {
     converter.encodeColumns(key, keyColumns, builder.clear());
-    requests.addDelete(builder, List.of(), createCallback(listener));
+    if (transaction.isCollecting()) {
+      transaction.addOperation(
+          table, output -> OperationWriter.writeDelete(output, builder, List.of()), listener);
+    } else {
+      requests.addDelete(builder, List.of(), createCallback(listener));
+    }
   }
 
   @Override

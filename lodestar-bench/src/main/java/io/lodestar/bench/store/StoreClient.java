@@ -12,6 +12,14 @@ public interface StoreClient extends AutoCloseable {
 
   StoreTable openTable(TableDefinition table);
 
+  /**
+   * Sends the writes that {@code addWrites} makes on this client's tables as one transaction, and
+   * calls their listeners in that order.
+   */
+  default void sendTransaction(Runnable addWrites) {
+    throw new IllegalStateException("the store has no transactions");
+  }
+
   /** Returns, by node, the totals of those that answer. Blocks, and does not throw. */
   default Map<Integer, NodeUsage> fetchNodeUsages() {
     return Map.of();

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public interface StoreTable {
   void upsertRow(Row row, WriteListener listener);
 
+  /** Adds a row to a transaction, on the condition that it is absent. */
+  default void insertRow(Row row, WriteListener listener) {
+    upsertRow(row, listener);
+  }
+
   /**
    * Applies {@code update}; {@code row} holds the key and the values of the columns that it sets.
    */

@@ -10,6 +10,9 @@ public interface WriteListener extends RequestListener {
   /** A delete found no row. */
   void onNotFound();
 
+  /** Another write of its transaction failed its condition or found no row. */
+  void onAborted();
+
   /** The write did not and will never take effect. */
   void onRejected(String reason);
 

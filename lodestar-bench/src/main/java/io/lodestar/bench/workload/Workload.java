@@ -35,6 +35,9 @@ public record Workload(
     checkArgument(
         tables.stream().map(WorkloadTable::name).distinct().count() == tables.size(),
         "table names must be distinct");
+    checkArgument(
+        tables.stream().map(table -> table.perTransaction() > 0).distinct().count() == 1,
+        "per_transaction must be positive in all tables or in none");
     checkArgument(writes.perWrite() == 0, "per_write applies to lookups, not to writes");
     checkArgument(
         lookups.perWrite() == 0 || (writes.rate() > 0 && !writes.closedLoop()),
@@ -205,6 +208,17 @@ public record Workload(
     }
   }
 
+  /** Returns whether each request of {@link #writes} is a transaction. */
+  public boolean hasTransactions() {
+    return tables.getFirst().perTransaction() > 0;
+  }
+
+  /** Returns the rows per second that an open loop writes. */
+  public double getRowRate() {
+    return writes.rate()
+        * Math.max(1, tables.stream().mapToInt(WorkloadTable::perTransaction).sum());
+  }
+
   public double getLookupRate() {
     return lookups.perWrite() > 0 ? lookups.perWrite() * writes.rate() : lookups.rate();
   }
@@ -248,7 +262,7 @@ public record Workload(
     double closedLoopRate = 2_000_000;
     double burstShare = (double) burst.duration().toNanos() / burst.every().toNanos();
     double rate =
-        writes.rate()
+        getRowRate()
             * (1 + burstShare * (burst.factor() - 1))
             * (1 + ramp * (double) duration.toNanos() / (double) interval.toNanos() / 2);
     return (long)

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param weight the table's share of the requests, relative to the other tables
  * @param burstWeight the weight during a burst, or null for {@code weight}
+ * @param perTransaction if positive, the number of this table's writes in each transaction, which
+ *     replaces the weights
+ * @param sharedKeys how many of those writes have the same key in every transaction
  * @param keys the number of rows to preload, which are the keys that the distribution draws from
  * @param sortedPreload whether the preload follows the order that the store loads fastest
  * @param projections named column lists; each also includes the key and the write id
@@ -20,6 +23,8 @@ public record WorkloadTable(
     String name,
     double weight,
     @Nullable Double burstWeight,
+    int perTransaction,
+    int sharedKeys,
     long keys,
     boolean sortedPreload,
     int buckets,
@@ -43,6 +48,15 @@ public record WorkloadTable(
         "keys=%s must be between 1 and %s",
         keys,
         MAX_KEY_COUNT);
+    checkArgument(
+        sharedKeys >= 0 && sharedKeys <= perTransaction && perTransaction <= keys,
+        "shared_keys=%s, per_transaction=%s and keys=%s must ascend from 0",
+        sharedKeys,
+        perTransaction,
+        keys);
+    checkArgument(
+        operations.stream().filter(each -> each.type() == Operation.Type.INCREMENT).count() <= 1,
+        "a table can have one operation of type increment");
     checkArgument(buckets >= 1, "buckets=%s must be at least 1", buckets);
     checkArgument(
         !operations.isEmpty() && operations.size() <= MAX_OPERATION_COUNT,
@@ -67,26 +81,38 @@ public record WorkloadTable(
   /** The predicate {@code column >= atLeast}. */
   public record Condition(String column, long atLeast) {}
 
-  /** One kind of write. Only an update uses {@code set}, {@code add} and {@code require}. */
+  /**
+   * One kind of write. Only updates and increments use {@code set}, {@code add} and {@code
+   * require}.
+   */
   public record Operation(
       Type type,
       double weight,
       List<String> set,
       Map<String, Long> add,
       @Nullable Condition require) {
-    /** An insert is an upsert of a key that no write has used before. */
+    /**
+     * An insert is an upsert of a key that no write has used before. An increment is an update that
+     * only adds, and so sets no write id: concurrent transactions can share its row.
+     */
     public enum Type {
       INSERT,
       UPSERT,
       UPDATE,
+      INCREMENT,
       DELETE
     }
 
     public Operation {
       checkArgument(weight > 0, "weight=%s must be positive", weight);
       checkArgument(
-          type == Type.UPDATE || (set.isEmpty() && add.isEmpty() && require == null),
-          "set, add and require apply only to type update");
+          type != Type.INCREMENT || (set.isEmpty() && !add.isEmpty() && require != null),
+          "type increment needs add and require, and takes no set");
+      checkArgument(
+          type == Type.UPDATE
+              || type == Type.INCREMENT
+              || (set.isEmpty() && add.isEmpty() && require == null),
+          "set, add and require apply only to the types update and increment");
     }
   }
 
@@ -98,6 +124,9 @@ public record WorkloadTable(
   }
 
   public double getWeight(boolean isBurst) {
+    if (perTransaction > 0) {
+      return perTransaction;
+    }
     return isBurst && burstWeight != null ? burstWeight : weight;
   }
 

@@ -13,6 +13,8 @@ tables:
   - weight: 1
     burst_weight: null
     sorted_preload: false
+    per_transaction: 0
+    shared_keys: 0
     replicas: 3
     options: {}
     columns:

@@ -99,6 +99,23 @@ class CoordinatorTest {
   }
 
   @Test
+  void countsEachTransactionOnceAndChecksAllItsWrites() throws Exception {
+    WorkloadFile file = WorkloadFile.readFile(Path.of("../workloads/checkout-hot.yaml"));
+    shrinkWorkload(file);
+    file.setRate(200);
+
+    JsonNode report = runLocally(file, new ModelStore());
+
+    assertCorrect(report);
+    assertThat(report.path("live_changes_per_second").asLong())
+        .isGreaterThan(8 * report.path("writes_per_second").asLong());
+    for (Defect defect : List.of(Defect.LOST_WRITE, Defect.DOUBLE_INCREMENT)) {
+      JsonNode counts = runLocally(file, new ModelStore(defect, false)).path("violation_counts");
+      assertThat(counts.path(defect.promise.name()).asLong()).isPositive();
+    }
+  }
+
+  @Test
   void sendsBurstToTableWithHighestBurstWeight() throws Exception {
     WorkloadFile file = createWorkload();
     file.setField("burst", "{every: 1s, duration: 1s, factor: 1}");

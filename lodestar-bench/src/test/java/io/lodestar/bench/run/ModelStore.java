@@ -112,6 +112,12 @@ public final class ModelStore implements StoreAdapter, StoreClient {
     return tables.get(table.name());
   }
 
+  /** Its writes are atomic only while no condition fails. */
+  @Override
+  public void sendTransaction(Runnable addWrites) {
+    addWrites.run();
+  }
+
   @Override
   public void close() {}
 }
