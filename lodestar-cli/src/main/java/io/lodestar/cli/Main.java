@@ -10,6 +10,7 @@ import io.lodestar.cli.cluster.NodeCommand;
 import io.lodestar.cli.cluster.ServerCommand;
 import io.lodestar.cli.data.AuditCommand;
 import io.lodestar.cli.data.ChangesCommand;
+import io.lodestar.cli.data.CutCommand;
 import io.lodestar.cli.data.GetCommand;
 import io.lodestar.cli.data.ReadersCommand;
 import io.lodestar.cli.data.ScanCommand;
@@ -56,6 +57,7 @@ public final class Main {
           ChangesCommand.class,
           ReadersCommand.class,
           ScanCommand.class,
+          CutCommand.class,
           AuditCommand.class,
           ImportCommand.class,
           SqlCommand.class,

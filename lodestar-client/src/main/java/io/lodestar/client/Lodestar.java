@@ -3,11 +3,18 @@ package io.lodestar.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.internal.ClientInternals;
 import io.lodestar.client.internal.dispatch.Dispatcher;
 import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.CutFinder;
+import io.lodestar.client.internal.transaction.TransactionCall;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +117,54 @@ public final class Lodestar implements AutoCloseable {
         : new OutcomeUnknownException(
             "table '" + name + "' was created, but opening it failed: " + cause.getMessage(),
             cause);
+  }
+
+  /**
+   * Applies all operations of {@code transaction} or none, at most once, and returns when they are
+   * durable and visible. It is not ordered with this client's other incomplete writes. The message
+   * of an invalid operation's exception starts with its index, as in {@code ops[2]}.
+   */
+  public TransactionResult commitTransaction(Transaction transaction) {
+    return context.awaitMutation(() -> commitTransactionAsync(transaction));
+  }
+
+  /** See {@link #commitTransactionAsync(Transaction, String)}. */
+  public TransactionResult commitTransaction(Transaction transaction, String idempotencyKey) {
+    return context.awaitMutation(() -> commitTransactionAsync(transaction, idempotencyKey));
+  }
+
+  public CompletableFuture<TransactionResult> commitTransactionAsync(Transaction transaction) {
+    return TransactionCall.commitTransaction(this, transaction.getOperations(), null);
+  }
+
+  /**
+   * Commits a transaction at most once, whichever client or process repeats it with the same key.
+   * The rules of {@link Table#writeAsync(Write, String)} apply. A transaction on other rows may not
+   * notice that its key has been used.
+   */
+  public CompletableFuture<TransactionResult> commitTransactionAsync(
+      Transaction transaction, String idempotencyKey) {
+    return TransactionCall.commitTransaction(
+        this, transaction.getOperations(), KeyIdentity.ofOwnKey(idempotencyKey));
+  }
+
+  /**
+   * Returns a cut: the exclusive end offsets of each of {@code tables}, in their order. Together
+   * they have each transaction whole or not at all, and every write that was acknowledged before
+   * the call. Pass them to {@code TableScan.asOfEndOffsets}, or as the start or end of a stream.
+   */
+  public List<TablePosition> findCut(List<Table> tables) {
+    return context.await(() -> findCutAsync(tables));
+  }
+
+  public CompletableFuture<List<TablePosition>> findCutAsync(List<Table> tables) {
+    List<TableContext> contexts = tables.stream().map(ClientInternals::getContext).toList();
+    if (!contexts.stream().allMatch(table -> table.getClient().equals(context))) {
+      return CompletableFuture.failedFuture(
+          new LodestarException(
+              ErrorCode.INVALID_ARGUMENT, "a table of the cut was opened by another client"));
+    }
+    return context.failOnClose(CutFinder.findCut(contexts), ClientContext::newClosedException);
   }
 
   public Admin getAdmin() {

@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Up to 100 operations on any rows of any tables, which apply in order, and all or none. It is not
- * thread-safe. Committing it does not change it, so the same object serves for a retry.
+ * Up to 100 operations on any rows of any tables, which apply in order, and all or none. Pass it to
+ * {@link Lodestar#commitTransaction}. It is not thread-safe. Committing it does not change it, so
+ * the same object serves for a retry.
  */
 public final class Transaction {
   private final List<TransactionCall.Operation> operations = new ArrayList<>();

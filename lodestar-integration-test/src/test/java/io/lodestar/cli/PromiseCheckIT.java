@@ -32,6 +32,10 @@ class PromiseCheckIT {
     assertThat(report.getStatistics())
         .containsKeys(
             "write attempts: java APPLIED",
+            "transactions: java applied",
+            "transactions: http applied",
+            "transactions: cli applied",
+            "transactions: cuts",
             "lookups: java",
             "changes read: java",
             "changes read: http",

@@ -189,7 +189,7 @@ public final class HttpApiEndpoint implements Endpoint {
     }
   }
 
-  private static RuntimeException createFailure(int statusCode, String body) {
+  static RuntimeException createFailure(int statusCode, String body) {
     String message = "status " + statusCode + ": " + body.strip();
     return statusCode == 503 || statusCode == 504
         ? new UnavailableException(message)

@@ -61,6 +61,7 @@ public final class Recorder implements AutoCloseable {
   private final SelectionGenerator selections;
   private final RetentionProbe retentionProbe;
   private final HistorySampler history;
+  private final TransactionRecorder transactions;
   private final ReusedNameAdmin reusedNameAdmin;
   private final List<ReusedNameClient> reusedNameClients = new ArrayList<>();
   private final HttpApiEndpoint http;
@@ -112,6 +113,9 @@ public final class Recorder implements AutoCloseable {
     http.bindToTable(longTimeoutClient.getTable().getInfo().uuid());
     history = new HistorySampler(log, longTimeoutClient.getTable(), command);
     retentionProbe = new RetentionProbe(log, servers, tableName + "_expiring", replicaCount);
+    transactions =
+        new TransactionRecorder(
+            log, client, servers, httpAddresses, tableName + "_stock", replicaCount);
     List<String> serverList = Splitter.on(',').splitToList(servers);
     String reusedName = tableName + "_reused";
     reusedNameAdmin = new ReusedNameAdmin(log, serverList, reusedName, replicaCount);
@@ -163,6 +167,7 @@ public final class Recorder implements AutoCloseable {
       startLoop(endpoint.getName() + " scan", 1000, () -> reads.scanTable(endpoint));
       startLoop(endpoint.getName() + " replay", 1000, () -> reads.replayChanges(endpoint));
     }
+    startTransactions(0.02 * writesPerSecond);
     startLoop("java bucket key scan", 10, () -> reads.scanOwner(shortTimeoutClient));
     startLoop(
         "java latest",
@@ -202,6 +207,9 @@ public final class Recorder implements AutoCloseable {
     command.killFollower();
     loadThreads.forEach(Uninterruptibles::joinUninterruptibly);
     retryUntilRecovered("final lookups", this::lookUpAllKeys);
+    retryUntilRecovered("final transaction", transactions::lockAllRows);
+    retryUntilRecovered("final cut", transactions::findJavaCut);
+    retryUntilRecovered("final stock changelog", transactions::recordFinalChanges);
     waitForHistory();
     if (expectsReadsByTime) {
       retryUntilRecovered("final scan by time", () -> reads.scanAsOfNow(longTimeoutClient));
@@ -251,6 +259,7 @@ public final class Recorder implements AutoCloseable {
     loading = false;
     following = false;
     List.of(command, http, longTimeoutClient, shortTimeoutClient).forEach(Endpoint::close);
+    transactions.close();
     tableProbe.close();
     retentionProbe.close();
     reusedNameAdmin.close();
@@ -263,6 +272,20 @@ public final class Recorder implements AutoCloseable {
         maxPendingCount,
         () -> client.submitWrite(endpoint, client.allocateId(), generator.drawWrite(), null));
     startPipeline(rate, maxPendingCount, () -> client.submitLookup(endpoint, generator.drawKey()));
+  }
+
+  /** {@code rate} is that of each interface. */
+  private void startTransactions(double rate) {
+    for (String name : transactions.listInterfaces()) {
+      // The pending lines must fit in the command's pipe.
+      startPipeline(rate, name.equals("cli") ? 4 : 32, () -> transactions.submitTransaction(name));
+    }
+    startPipeline(rate, 32, transactions::submitPlainWrite);
+    startLoop("keyed transaction", 50, transactions::repeatTransactions);
+    startLoop("java cut", 200, transactions::findJavaCut);
+    startLoop("http cut", 700, transactions::findHttpCut);
+    startLoop("stock lookup", 10, transactions::lookUpRow);
+    startLoop("transactions in doubt", 3000, transactions::resolveTransactionsInDoubt);
   }
 
   private void startPipeline(

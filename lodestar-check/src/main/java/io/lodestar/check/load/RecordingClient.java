@@ -176,7 +176,7 @@ final class RecordingClient {
     }
   }
 
-  private void logFailure(String client, Throwable failure) {
+  void logFailure(String client, Throwable failure) {
     Throwable cause = JavaEndpoint.translateFailure(failure);
     // Wrong or unverified clocks make a node refuse a read by time.
     boolean expected =

@@ -35,6 +35,12 @@ public final class ChangesCommand implements Callable<Integer> {
   private String from = "earliest";
 
   @Option(
+      names = "--to",
+      paramLabel = "POSITION",
+      description = "Stops before these offsets, such as those of 'lodestar cut'.")
+  private @Nullable String to;
+
+  @Option(
       names = "--columns",
       split = "\\s*,\\s*",
       splitSynopsisLabel = ",",
@@ -93,6 +99,7 @@ public final class ChangesCommand implements Callable<Integer> {
         var sink = new PrinterSink(output, printsPositions)) {
       new ChangeQuery(
               from,
+              to,
               columns,
               follow,
               bucketOptions.getBuckets(),

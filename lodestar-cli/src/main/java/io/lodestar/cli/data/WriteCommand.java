@@ -13,16 +13,20 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RequestBuffer;
+import io.lodestar.client.Table;
 import io.lodestar.client.WriteCallback;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.json.JsonTransaction;
 import io.lodestar.core.protocol.RepetitionProbes;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaMismatchException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -44,6 +48,7 @@ import picocli.CommandLine.Parameters;
       "  {\"op\": \"update\", \"key\": {\"sku\": \"milk\"}, \"max\": {...}, \"min\": {...}}",
       "  {\"op\": \"delete\", \"key\": {\"sku\": \"milk\"}}",
       "  {\"op\": \"batch\", \"ops\": [...]}",
+      "  {\"op\": \"transaction\", \"ops\": [{\"table\": \"orders\", \"op\": ...}, ...]}",
       "Conditions: \"if\": \"stock >= 2\", \"if_version\": 41, \"if_exists\": false",
       "A line with an \"idempotency_key\" applies at most once, however often it is sent.",
       "The key is a UUIDv7, or TIME/NAME such as \"2027-01-10T08:30:00Z/order-1041\"."
@@ -71,12 +76,12 @@ public final class WriteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try (Lodestar client = clientOptions.connect()) {
-      var pipeline =
-          new RequestPipeline(client.openTable(tableName), new WriteHandler(inputFormat));
+      Table table = client.openTable(tableName);
+      var pipeline = new RequestPipeline(table, new WriteHandler(client, table, inputFormat));
       StandardStreams streams = output.getStreams();
       return pipeline.run(
           streams.in(),
-          output.openPrinter("status", "bucket", "offset", "error", "failed_op"),
+          output.openPrinter("status", "bucket", "offset", "error", "failed_op", "results"),
           streams);
     } catch (OutputClosedException e) {
       throw new CommandException(
@@ -88,13 +93,63 @@ public final class WriteCommand implements Callable<Integer> {
     private final WriteSequencer sequencer = new WriteSequencer();
     private final DebeziumEvents events = new DebeziumEvents();
     private final InputFormat format;
+    private final TransactionLines transactions;
+    private final Table table;
 
-    WriteHandler(InputFormat format) {
+    WriteHandler(Lodestar client, Table table, InputFormat format) {
+      transactions = new TransactionLines(client, table, sequencer);
+      this.table = table;
       this.format = format;
     }
 
     @Override
     public void addRequest(
+        JsonRequestParser parser,
+        byte[] json,
+        int offset,
+        int length,
+        RequestBuffer buffer,
+        CompletableFuture<@Nullable Object[]> result) {
+      try {
+        addWrite(parser, json, offset, length, buffer, result);
+      } catch (IllegalArgumentException e) {
+        // Only a line that is no write is parsed a second time.
+        if (format != InputFormat.OPERATIONS
+            || !JsonTransaction.isTransaction(json, offset, length)) {
+          throw e;
+        }
+        addTransaction(Arrays.copyOfRange(json, offset, offset + length), buffer, result);
+      }
+    }
+
+    private void addTransaction(
+        byte[] json, RequestBuffer buffer, CompletableFuture<@Nullable Object[]> result) {
+      var unused =
+          transactions
+              .commitLine(json, buffer)
+              .whenComplete(
+                  (fields, failure) -> {
+                    if (failure == null) {
+                      result.complete(selectFields(fields));
+                    } else {
+                      result.completeExceptionally(FutureFailures.unwrapFailure(failure));
+                    }
+                  });
+      sequencer.recordWrite(result);
+    }
+
+    private static @Nullable Object[] selectFields(Map<String, Object> fields) {
+      return new Object[] {
+        fields.get("status"),
+        null,
+        null,
+        null,
+        fields.getOrDefault("failed_op", ABSENT),
+        fields.getOrDefault("results", ABSENT)
+      };
+    }
+
+    private void addWrite(
         JsonRequestParser parser,
         byte[] json,
         int offset,
@@ -124,7 +179,8 @@ public final class WriteCommand implements Callable<Integer> {
         buffer.addWrite(parsed.operation(), new ResultCallback(result));
       } else {
         byte[] write = parsed.operation().toByteArray();
-        sequencer.awaitKeyedTurn(buffer, parser.getSchema(), write);
+        sequencer.awaitKeyedTurn(
+            buffer, WriteSequencer.listRows(table.getInfo().id(), parser.getSchema(), write));
         buffer.addIdempotentWrite(write, parsed.idempotencyKey(), new ResultCallback(result));
       }
       sequencer.recordWrite(result);
@@ -182,6 +238,7 @@ public final class WriteCommand implements Callable<Integer> {
         null,
         null,
         failure.getMessage(),
+        ABSENT,
         ABSENT
       };
     }
@@ -196,14 +253,19 @@ public final class WriteCommand implements Callable<Integer> {
       implements WriteCallback {
     @Override
     public void onResult(WriteStatus status, int bucket, long offset) {
-      result.complete(new Object[] {status.getJsonName(), bucket, offset, null, ABSENT});
+      result.complete(new Object[] {status.getJsonName(), bucket, offset, null, ABSENT, ABSENT});
     }
 
     @Override
     public void onUnmetCondition(WriteStatus status, int bucket, int operationIndex) {
       result.complete(
           new Object[] {
-            status.getJsonName(), bucket, null, null, operationIndex < 0 ? ABSENT : operationIndex
+            status.getJsonName(),
+            bucket,
+            null,
+            null,
+            operationIndex < 0 ? ABSENT : operationIndex,
+            ABSENT
           });
     }
 

@@ -12,17 +12,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps the input order of each row's writes. A write with an idempotency key is not ordered with
- * other incomplete writes, so it is submitted only when none of those can change one of its rows.
+ * Keeps the input order of each row's writes. A transaction or a write with an idempotency key is
+ * not ordered with other incomplete writes, so it is submitted only when none of those can change
+ * one of its rows.
  */
 final class WriteSequencer {
+  record RowKey(int tableId, ByteBuffer key) {}
+
   /** Bounds the memory of {@link #keyedRows}. */
   private static final int MAX_KEYED_ROW_COUNT = 8192;
 
   private final ArrayDeque<CompletableFuture<?>> incompleteWrites = new ArrayDeque<>();
 
   /** The primary keys of the keyed writes since the last wait. Empty if those had no keys. */
-  private final Set<ByteBuffer> keyedRows = new HashSet<>();
+  private final Set<RowKey> keyedRows = new HashSet<>();
 
   /** Returns once a write without an idempotency key can be added to {@code buffer}. */
   void awaitUnkeyedTurn(RequestBuffer buffer) {
@@ -31,19 +34,22 @@ final class WriteSequencer {
     }
   }
 
-  /** Returns once {@code write}, which has an idempotency key, can be added to {@code buffer}. */
-  void awaitKeyedTurn(RequestBuffer buffer, Schema schema, byte[] write) {
-    Set<ByteBuffer> rows = new HashSet<>();
+  /** Returns the rows that an encoded write changes. */
+  static Set<RowKey> listRows(int tableId, Schema schema, byte[] write) {
+    Set<RowKey> rows = new HashSet<>();
     var operation = new OperationReader(schema);
     operation.wrap(write, 0, write.length);
     while (operation.next()) {
-      rows.add(
-          ByteBuffer.wrap(
-              Arrays.copyOfRange(
-                  write,
-                  operation.getKeyOffset(),
-                  operation.getKeyOffset() + operation.getKeyLength())));
+      int offset = operation.getKeyOffset();
+      byte[] key =
+          Arrays.copyOfRange(operation.getArray(), offset, offset + operation.getKeyLength());
+      rows.add(new RowKey(tableId, ByteBuffer.wrap(key)));
     }
+    return rows;
+  }
+
+  /** Returns once a transaction, or a write with an idempotency key, can change {@code rows}. */
+  void awaitKeyedTurn(RequestBuffer buffer, Set<RowKey> rows) {
     if (keyedRows.isEmpty()
         || keyedRows.size() >= MAX_KEYED_ROW_COUNT
         || !Collections.disjoint(keyedRows, rows)) {

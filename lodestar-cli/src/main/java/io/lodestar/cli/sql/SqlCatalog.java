@@ -55,22 +55,20 @@ final class SqlCatalog {
   private static final Pattern UNKNOWN_TABLE = Pattern.compile("Catalog Error: Table ");
   private static final Pattern UNKNOWN_COLUMN = Pattern.compile("Binder Error: .*[Cc]olumn");
 
-  private record OpenTable(
-      Table table,
-      Schema schema,
-      Supplier<TablePosition> endOffsets,
-      Supplier<UnreliableTimes> unreliableTimes) {}
+  private record OpenTable(Table table, Schema schema, Supplier<UnreliableTimes> unreliableTimes) {}
 
   private final Lodestar client;
   private final EmbeddedDatabase database;
   private final InfiniteTimes infiniteTimes;
+  private final QueryCut cut;
   private final Map<String, OpenTable> tables = new ConcurrentHashMap<>();
   private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
   private volatile KeyFilters keyFilters = KeyFilters.NONE;
   private boolean isTableListUnconfirmed;
 
-  SqlCatalog(Lodestar client, EmbeddedDatabase database, InfiniteTimes infiniteTimes)
+  SqlCatalog(Lodestar client, EmbeddedDatabase database, InfiniteTimes infiniteTimes, QueryCut cut)
       throws SQLException {
+    this.cut = cut;
     this.client = client;
     this.database = database;
     this.infiniteTimes = infiniteTimes;
@@ -106,6 +104,13 @@ final class SqlCatalog {
       if (!foldedNames.contains(foldCase(changelog))) {
         defineRelation(changelog, changelog + "_since", CHANGES_FUNCTION, name, changes);
       }
+    }
+    // Defining a view binds its table. A script's later statements are bound after the first read.
+    cut.clearTables();
+    if (SqlText.splitScript(query).size() > 1) {
+      names.stream()
+          .filter(words::mentionsTable)
+          .forEach(name -> cut.addTable(openTable(name).table()));
     }
   }
 
@@ -254,17 +259,19 @@ final class SqlCatalog {
         keyFilters
             .getValues(new KeyFilters.Source(ROWS_FUNCTION, name, time != null))
             .applyTo(open.table().newScan());
+    if (time != null) {
+      return new RowsRelation(open.table(), open.schema(), () -> scan.asOfTime(time));
+    }
+    cut.addTable(open.table());
     return new RowsRelation(
-        open.table(),
-        open.schema(),
-        () -> time == null ? scan.asOfEndOffsets(open.endOffsets().get()) : scan.asOfTime(time));
+        open.table(), open.schema(), () -> scan.asOfEndOffsets(cut.getEndOffsets(open.table())));
   }
 
   /** With {@code endTime}, the changes are those after {@code time} and up to it. */
   private Relation getChanges(String name, @Nullable Instant time, @Nullable Instant endTime) {
     OpenTable open = openTable(name);
     StreamStart start = time == null ? StreamStart.EARLIEST : new StreamStart.AtTime(time);
-    Supplier<TablePosition> endOffsets = open.endOffsets();
+    Supplier<TablePosition> endOffsets = () -> cut.getEndOffsets(open.table());
     if (time != null && endTime != null) {
       checkArgument(!time.isAfter(endTime), "the start %s is after the end %s", time, endTime);
       start = new StreamStart.AtTime(time.plus(1, ChronoUnit.MICROS));
@@ -279,6 +286,8 @@ final class SqlCatalog {
                 "the versions would have wrong intervals");
             return ends;
           };
+    } else {
+      cut.addTable(open.table());
     }
     return new ChangelogRelation(
         open.table(),
@@ -296,10 +305,7 @@ final class SqlCatalog {
         _ -> {
           Table table = client.openTable(name);
           return new OpenTable(
-              table,
-              table.getSchema(),
-              Suppliers.memoize(() -> table.newScan().selectColumns().plan().getEndOffsets()),
-              Suppliers.memoize(() -> fetchUnreliableTimes(table)));
+              table, table.getSchema(), Suppliers.memoize(() -> fetchUnreliableTimes(table)));
         });
   }
 

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs one query on embedded DuckDB. */
@@ -45,6 +46,12 @@ public final class SqlCommand implements Callable<Integer> {
   @Parameters(paramLabel = "QUERY", description = "A query in DuckDB's dialect.")
   private String query = "";
 
+  @Option(
+      names = "--no-cut",
+      description =
+          "Reads each table at its own end offsets, which may split transactions. It does not wait for a coordinator that is down.")
+  private boolean skipsCut;
+
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
@@ -55,7 +62,8 @@ public final class SqlCommand implements Callable<Integer> {
     checkArgument(!query.isBlank(), "the query is empty");
     try (Lodestar client = clientOptions.connect();
         EmbeddedDatabase database = new EmbeddedDatabase()) {
-      SqlCatalog catalog = new SqlCatalog(client, database, infiniteTimes);
+      SqlCatalog catalog =
+          new SqlCatalog(client, database, infiniteTimes, new QueryCut(client, !skipsCut));
       catalog.defineTables(query);
       try {
         runScript(database, catalog);

@@ -2,18 +2,11 @@ package io.lodestar.client.internal;
 
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
-import io.lodestar.client.Transaction;
-import io.lodestar.client.TransactionResult;
 import io.lodestar.client.internal.dispatch.Dispatcher;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
-import io.lodestar.client.internal.transaction.TransactionCall;
-import io.lodestar.core.protocol.KeyIdentity;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the project's own code the contexts behind the public API. They are private fields, because
@@ -27,8 +20,6 @@ public final class ClientInternals {
   private static final VarHandle TABLE_CONTEXT =
       findField(Table.class, "context", TableContext.class);
   private static final VarHandle TABLE_TIMEOUT = findField(Table.class, "timeoutNanos", long.class);
-  private static final VarHandle OPERATIONS =
-      findField(Transaction.class, "operations", List.class);
 
   private ClientInternals() {}
 
@@ -46,16 +37,6 @@ public final class ClientInternals {
 
   public static long getTimeoutNanos(Table table) {
     return (long) TABLE_TIMEOUT.get(table);
-  }
-
-  /** Commits a transaction, which the public API cannot do yet. */
-  @SuppressWarnings("unchecked")
-  public static CompletableFuture<TransactionResult> commitTransaction(
-      Lodestar client, Transaction transaction, @Nullable String idempotencyKey) {
-    return TransactionCall.commitTransaction(
-        client,
-        (List<TransactionCall.Operation>) OPERATIONS.get(transaction),
-        idempotencyKey == null ? null : KeyIdentity.ofOwnKey(idempotencyKey));
   }
 
   private static VarHandle findField(Class<?> owner, String name, Class<?> type) {

@@ -42,7 +42,7 @@ public final class JsonRequestParser {
   /** Leaves space for base64 and escapes in an operation of the maximum size. */
   public static final int MAX_JSON_BYTES = 8 * Limits.MAX_OPERATION_BYTES;
 
-  private interface Reader {
+  interface Reader {
     void read(JsonParser parser) throws IOException;
   }
 
@@ -68,6 +68,7 @@ public final class JsonRequestParser {
   private final List<Condition> conditions = new ArrayList<>();
   private final ByteWriter output = new ByteWriter();
   private boolean acceptsIdempotencyKey;
+  private boolean isInTransaction;
   private @Nullable String idempotencyKey;
   private String lastExpression = "";
   private List<Comparison> lastComparisons = List.of();
@@ -101,6 +102,16 @@ public final class JsonRequestParser {
       return new KeyedOperation(parseOperation(json, offset, length), idempotencyKey);
     } finally {
       acceptsIdempotencyKey = false;
+    }
+  }
+
+  /** Encodes an operation of a {@link JsonTransaction}, which has already read its table. */
+  byte[] parseTransactionOperation(byte[] json, int offset, int length) {
+    isInTransaction = true;
+    try {
+      return parseOperation(json, offset, length).toByteArray();
+    } finally {
+      isInTransaction = false;
     }
   }
 
@@ -209,7 +220,7 @@ public final class JsonRequestParser {
     return value.toString();
   }
 
-  private static void parseDocument(byte[] json, int offset, int length, Reader reader) {
+  static void parseDocument(byte[] json, int offset, int length, Reader reader) {
     try (JsonParser parser = JsonValues.newParser(json, offset, length)) {
       parser.nextToken();
       reader.read(parser);
@@ -235,6 +246,11 @@ public final class JsonRequestParser {
       parser.nextToken();
       if (field.equals("op")) {
         kind = parser.getText();
+        parser.skipChildren();
+        checkArgument(
+            !kind.equals(JsonTransaction.KIND),
+            "a transaction must be a whole line of 'lodestar write', or the body of POST /v1/transactions");
+      } else if (isInTransaction && field.equals("table")) {
         parser.skipChildren();
       } else if (acceptsIdempotencyKey && !inBatch && field.equals("idempotency_key")) {
         checkArgument(
@@ -306,6 +322,7 @@ public final class JsonRequestParser {
       case "max" -> readOperands(parser, "'max'", OperationWriter.MAX);
       case "min" -> readOperands(parser, "'min'", OperationWriter.MIN);
       case "ops" -> {
+        checkArgument(!isInTransaction, "a transaction cannot contain a batch");
         checkArgument(!inBatch, "a batch cannot contain a batch");
         readBatch(parser);
       }

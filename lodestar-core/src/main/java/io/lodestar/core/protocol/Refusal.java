@@ -37,7 +37,10 @@ public enum Refusal {
   /** The session cannot be opened or continued. The detail is a stamp for a new session. */
   SESSION_EXPIRED(6),
 
-  /** The request is invalid, and a retry would be too. */
+  /**
+   * The request is invalid, and a retry would be too. The detail is as for {@link
+   * #OUTCOME_UNKNOWN}.
+   */
   INVALID(7),
 
   /** The caller lacks the permission. */
@@ -48,7 +51,11 @@ public enum Refusal {
    */
   SCHEMA_OUTDATED(9),
 
-  /** The idempotency key has no result, and its bucket may have forgotten or lost one. */
+  /**
+   * The idempotency key has no result, and its bucket may have forgotten or lost one. If the key's
+   * time is the cause, the detail can be one in milliseconds that a new key may have, and is
+   * otherwise 0.
+   */
   OUTCOME_UNKNOWN(10),
 
   /** The request's schema is no prefix of the replica's, whose id is the detail. */

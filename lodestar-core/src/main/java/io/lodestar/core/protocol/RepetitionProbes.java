@@ -35,8 +35,7 @@ public final class RepetitionProbes {
    */
   public static List<byte[]> encodeProbes(
       Schema schema, Function<Schema, List<byte[]>> encoder, SchemaMismatchException failure) {
-    int minVersion =
-        Math.max(schema.getUnalteredVersion(), schema.getVersion() - MAX_VERSION_COUNT);
+    int minVersion = getMinVersion(schema);
     for (int version = schema.getVersion() - 1; version >= minVersion; version--) {
       Schema earlier = schema.getPrefix(version);
       try {
@@ -48,6 +47,11 @@ public final class RepetitionProbes {
       }
     }
     throw failure;
+  }
+
+  /** Returns the earliest version of {@code schema} that a probe may stand for. */
+  public static int getMinVersion(Schema schema) {
+    return Math.max(schema.getUnalteredVersion(), schema.getVersion() - MAX_VERSION_COUNT);
   }
 
   public static boolean isProbe(byte[] array, int offset, int length) {
@@ -74,10 +78,18 @@ public final class RepetitionProbes {
   }
 
   private static byte[] encodeProbe(Schema schema, byte[] write, SchemaMismatchException failure) {
+    return encodeProbe(
+        WriteFingerprints.computeFingerprint(schema, write),
+        OperationWriter.hashBucketKey(schema, write, 0),
+        failure);
+  }
+
+  /** A transaction passes 0 for {@code bucketKeyHash}, since it selects its bucket itself. */
+  public static byte[] encodeProbe(long fingerprint, long bucketKeyHash, RuntimeException failure) {
     var output = new ByteWriter();
     output.writeByte(KIND);
-    output.writeLong(WriteFingerprints.computeFingerprint(schema, write));
-    output.writeLong(OperationWriter.hashBucketKey(schema, write, 0));
+    output.writeLong(fingerprint);
+    output.writeLong(bucketKeyHash);
     output.writeBytes(
         Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE_LENGTH, "...")
             .getBytes(StandardCharsets.UTF_8));

@@ -524,7 +524,7 @@ class HttpApiIT {
                 "../examples/checkout/CheckoutService.java",
                 cluster.getServers(),
                 "checkout"))
-        .isEqualTo("confirmations=200 reservations=100 stock=0\n");
+        .isEqualTo("placed=100 milk=0 eggs=4400\ncancelled=100 milk=100 eggs=5000\n");
   }
 
   @Test

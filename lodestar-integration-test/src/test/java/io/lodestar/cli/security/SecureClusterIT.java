@@ -323,6 +323,40 @@ class SecureClusterIT {
   }
 
   @Test
+  void transactionNeedsTheWritePermissionOnEachTable() {
+    run(
+            "admin",
+            "",
+            "table",
+            "create",
+            "audited",
+            "--buckets=2",
+            "--columns=id BIGINT",
+            "--primary-key=id")
+        .expectExitCode(0);
+    String permitted = "{\"table\":\"orders\",\"op\":\"upsert\",\"row\":{\"id\":77}}";
+    String transaction =
+        "{\"op\":\"transaction\",\"ops\":[%s,%s]}"
+            .formatted(permitted, permitted.replace("orders", "audited"));
+    try {
+      assertThat(sendHttp("writer", "/v1/transactions", transaction))
+          .startsWith("403")
+          .contains("ops[1]", "audited");
+      assertThat(run("writer", transaction, "write", "orders").out())
+          .contains("rejected", "ops[1]");
+      // This caller can open the table, so the coordinator must refuse.
+      assertThat(run("reader", transaction.replace("audited", "orders"), "write", "orders").out())
+          .contains("rejected", "ops[", "write permission");
+      assertThat(sendHttp("reader", "/v1/cut?tables=orders", null)).startsWith("200");
+      assertThat(sendHttp("reader", "/v1/cut?tables=orders,audited", null)).startsWith("403");
+      assertDenied(run("reader", "", "cut", "orders", "audited"), "read");
+      assertThat(sendHttp("reader", "orders/lookup", "{\"id\":77}")).contains("\"row\":null");
+    } finally {
+      run("admin", "", "table", "drop", "audited", "--purge", "--yes").expectExitCode(0);
+    }
+  }
+
+  @Test
   void catalogAndMonitoringShowOnlyPermittedTables() {
     String changelog = "/iceberg/v1/namespaces/default/tables/orders_changelog";
     assertThat(sendHttp("reader", changelog, null)).startsWith("200");

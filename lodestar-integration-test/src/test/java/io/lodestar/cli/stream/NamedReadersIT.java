@@ -111,6 +111,7 @@ class NamedReadersIT {
     new ChangeQuery(
             "earliest",
             null,
+            null,
             false,
             null,
             readerName,

@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 
-/** Calls the HTTP API of a random node. A path is relative to {@code /v1/tables/}. */
+/**
+ * Calls the HTTP API of a random node. A path without a leading slash is relative to {@code
+ * /v1/tables/}.
+ */
 public record HttpCaller(HttpClient client, List<LocalNode> nodes) {
   /** Returns the body of a request that must succeed. */
   public String getBody(Random random, String path, Map<String, String> parameters) {
@@ -54,7 +57,11 @@ public record HttpCaller(HttpClient client, List<LocalNode> nodes) {
 
   private HttpRequest.Builder createRequest(Random random, String path) {
     return HttpRequest.newBuilder(
-        URI.create("http://" + pickOne(random, nodes).getHttpAddress() + "/v1/tables/" + path));
+        URI.create(
+            "http://"
+                + pickOne(random, nodes).getHttpAddress()
+                + (path.startsWith("/") ? "" : "/v1/tables/")
+                + path));
   }
 
   private HttpResponse<String> sendRequest(HttpRequest request) {

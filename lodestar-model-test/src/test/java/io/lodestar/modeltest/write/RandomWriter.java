@@ -49,6 +49,10 @@ public final class RandomWriter {
     if (drawChance(random, 0.3)) {
       return "the import of " + FileImporter.importRandomRows(table, random, random.nextInt(1, 20));
     }
+    if (drawChance(random, 0.2)) {
+      TransactionWriter.commitRandomTransactions(table, random, random.nextInt(1, 10));
+      return "transactions";
+    }
     WriteInterface writer = pickOne(random, List.of(WriteInterface.values()));
     submitRandomWrites(table, random, writer, random.nextInt(1, writer.isPipelined() ? 80 : 15));
     return writer.name();

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Serves requests with a JSON body and a JSON result, within bounds on the memory of both. */
@@ -37,6 +38,11 @@ final class JsonExchanges {
 
   interface TableHandler {
     Object computeResult(Table table, byte[] body, Reservation results);
+  }
+
+  interface TimedHandler {
+    /** {@code applyTimeout} returns a handle with the time that the request has left. */
+    Object computeResult(byte[] body, Reservation results, UnaryOperator<Table> applyTimeout);
   }
 
   private final ByteBudget bodyBudget;
@@ -73,15 +79,27 @@ final class JsonExchanges {
   void serveTableBody(
       HttpCall call, NamedTable name, TableHandler handler, String... parameterNames)
       throws IOException {
+    serveTimedBody(
+        call,
+        (body, results, applyTimeout) ->
+            name.serveRequest(
+                table -> handler.computeResult(applyTimeout.apply(table), body, results)),
+        parameterNames);
+  }
+
+  /** Like {@link #serveBody}, for a request that takes a timeout and a priority. */
+  void serveTimedBody(HttpCall call, TimedHandler handler, String... parameterNames)
+      throws IOException {
     long startNanos = System.nanoTime();
     Optional<Duration> timeout = findTimeout(call);
     serveBody(
         call,
         (body, results) -> {
-          Function<Table, Object> request = table -> handler.computeResult(table, body, results);
+          Function<UnaryOperator<Table>, Object> request =
+              applyTimeout -> handler.computeResult(body, results, applyTimeout);
           return timeout.isEmpty()
-              ? name.serveRequest(request)
-              : serveInTime(call, name, request, body.length, timeout.get(), startNanos);
+              ? request.apply(UnaryOperator.identity())
+              : serveInTime(call, request, body.length, timeout.get(), startNanos);
         },
         ObjectArrays.concat(
             parameterNames,
@@ -92,8 +110,7 @@ final class JsonExchanges {
   /** Refuses a request that cannot finish within {@code timeout} before its body is parsed. */
   private Object serveInTime(
       HttpCall call,
-      NamedTable name,
-      Function<Table, Object> request,
+      Function<UnaryOperator<Table>, Object> request,
       int bodyBytes,
       Duration timeout,
       long startNanos) {
@@ -109,8 +126,7 @@ final class JsonExchanges {
     }
     boolean isServed = false;
     try {
-      Object result =
-          name.serveRequest(table -> request.apply(table.withRequestTimeout(remaining)));
+      Object result = request.apply(table -> table.withRequestTimeout(remaining));
       isServed = true;
       return result;
     } finally {

@@ -73,7 +73,7 @@ final class QueryRoutes {
   }
 
   void readChanges(HttpCall call, Table table) {
-    call.checkQueryParameters("from", "columns", "follow", "buckets", "reader");
+    call.checkQueryParameters("from", "to", "columns", "follow", "buckets", "reader");
     Optional<String> readerName = call.getQueryParameter("reader");
     readerName.ifPresent(name -> readers.checkOwner(call, table, name));
     String follow = call.getQueryParameter("follow").orElse("false");
@@ -84,6 +84,7 @@ final class QueryRoutes {
     var query =
         new ChangeQuery(
             call.getQueryParameter("from").orElse("earliest"),
+            call.getQueryParameter("to").orElse(null),
             getColumns(call),
             follow.equals("true"),
             getBuckets(call),

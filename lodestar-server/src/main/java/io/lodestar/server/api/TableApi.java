@@ -18,6 +18,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
+import io.lodestar.server.http.HttpHandler;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -27,8 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Routes {@code /v1/tables}; {@code openapi.yaml} describes it. The gateway's client holds the
- * node's credentials, so each route checks the caller's permission before it touches a table.
+ * Routes the requests that {@code openapi.yaml} describes. The gateway's client holds the node's
+ * credentials, so each route checks the caller's permission before it touches a table.
  */
 public final class TableApi {
   private interface Route<T> {
@@ -44,6 +45,7 @@ public final class TableApi {
   private final JsonExchanges exchanges;
   private final RowRoutes rows;
   private final WriteRoutes writes;
+  private final TransactionRoutes transactions;
   private final ReaderRoutes readers;
   private final QueryRoutes queries;
 
@@ -53,6 +55,7 @@ public final class TableApi {
     exchanges = new JsonExchanges(node.memory());
     rows = new RowRoutes(exchanges);
     writes = new WriteRoutes(exchanges);
+    transactions = new TransactionRoutes(exchanges);
     readers = new ReaderRoutes(node, exchanges);
     queries =
         new QueryRoutes(
@@ -68,7 +71,9 @@ public final class TableApi {
       Supplier<Lodestar> client,
       Supplier<Lodestar> lowPriorityClient) {
     var api = new TableApi(node, client, lowPriorityClient);
-    http.addHandler("/v1/tables", api::handle);
+    http.addHandler("/v1/tables", convertFailures(api::handle));
+    http.addHandler("/v1/transactions", convertFailures(api::commitTransaction));
+    http.addHandler("/v1/cut", convertFailures(api::findCut));
     http.addInlineHandler("/v1/tables", "/lookup", api::lookUpInline);
     http.addAnonymousHandler(
         "/v1/openapi.yaml",
@@ -104,29 +109,52 @@ public final class TableApi {
         call, JsonExchanges.findTimeout(call).map(table::withRequestTimeout).orElse(table), body);
   }
 
+  private static HttpHandler convertFailures(HttpHandler handler) {
+    return call -> {
+      try {
+        handler.handle(call);
+      } catch (LodestarException e) {
+        throw new HttpException(getStatus(e.getCode()), e.getMessage());
+      }
+    };
+  }
+
+  private void commitTransaction(HttpCall call) throws IOException {
+    checkResource(call, "POST");
+    transactions.commitTransaction(call, selectTables(call));
+  }
+
+  private void findCut(HttpCall call) throws IOException {
+    checkResource(call, "GET");
+    TransactionRoutes.findCut(call, client.get());
+  }
+
+  private static void checkResource(HttpCall call, String method) {
+    if (!call.getPathSegments().isEmpty()) {
+      throw new HttpException(404, "this resource has no paths below it");
+    }
+    call.checkMethod(method);
+  }
+
   private void handle(HttpCall call) throws IOException {
     List<String> path = call.getPathSegments();
-    try {
-      if (path.isEmpty()) {
-        call.checkMethod("GET");
-        call.checkQueryParameters();
-        sendValue(
-            call,
-            Map.of(
-                "tables",
-                listings.collectListing(client.get().getAdmin()::listTables).stream()
-                    .filter(table -> call.getCaller().canDescribe(table.name()))
-                    .map(TableApi::describeTable)
-                    .toList()));
-      } else if (path.size() == 3 && path.get(1).equals("readers")) {
-        routeReaderRequest(call, path.getFirst(), path.getLast());
-      } else if (path.size() == 4 && path.get(1).equals("readers")) {
-        routeReaderAction(call, path.getFirst(), path.get(2), path.getLast());
-      } else {
-        routeTableRequest(call, path.getFirst(), String.join("/", path.subList(1, path.size())));
-      }
-    } catch (LodestarException e) {
-      throw new HttpException(getStatus(e.getCode()), e.getMessage());
+    if (path.isEmpty()) {
+      call.checkMethod("GET");
+      call.checkQueryParameters();
+      sendValue(
+          call,
+          Map.of(
+              "tables",
+              listings.collectListing(client.get().getAdmin()::listTables).stream()
+                  .filter(table -> call.getCaller().canDescribe(table.name()))
+                  .map(TableApi::describeTable)
+                  .toList()));
+    } else if (path.size() == 3 && path.get(1).equals("readers")) {
+      routeReaderRequest(call, path.getFirst(), path.getLast());
+    } else if (path.size() == 4 && path.get(1).equals("readers")) {
+      routeReaderAction(call, path.getFirst(), path.get(2), path.getLast());
+    } else {
+      routeTableRequest(call, path.getFirst(), String.join("/", path.subList(1, path.size())));
     }
   }
 
@@ -215,9 +243,13 @@ public final class TableApi {
       throws IOException {
     call.checkMethod("POST");
     call.checkPermission(permission, name);
+    route.serve(call, selectTables(call).resolveName(name));
+  }
+
+  private TableCache selectTables(HttpCall call) {
     Priority priority =
         call.getQueryParameter(PRIORITY_PARAMETER).map(Priority::parse).orElse(Priority.NORMAL);
-    route.serve(call, (priority == Priority.LOW ? lowPriorityTables : tables).resolveName(name));
+    return priority == Priority.LOW ? lowPriorityTables : tables;
   }
 
   private static Map<String, Object> describeTable(TableInfo table) {

@@ -38,6 +38,10 @@ final class TableCache {
     this.client = client;
   }
 
+  Lodestar getClient() {
+    return client.get();
+  }
+
   NamedTable resolveName(String name) {
     Table table = openTable(name);
     return request -> {
@@ -63,7 +67,7 @@ final class TableCache {
         : null;
   }
 
-  private Table openTable(String name) {
+  Table openTable(String name) {
     Table cached = findOpenTable(name);
     return cached != null ? cached : reopenTable(name);
   }
@@ -82,7 +86,7 @@ final class TableCache {
     return current;
   }
 
-  private Table reopenTable(String name) {
+  Table reopenTable(String name) {
     ClusterMetadata current = metadata.get();
     tables.values().removeIf(table -> current.isTableDropped(table.getInfo().id()));
     Table opened = await(client.get().openTableAsync(name));

@@ -154,7 +154,7 @@ final class WriteRoutes {
                     && KeyIdentity.UNTIMED_MESSAGE.equals(e.getMessage())));
   }
 
-  private static Optional<String> findIdempotencyKey(HttpCall call) {
+  static Optional<String> findIdempotencyKey(HttpCall call) {
     return call.getHeader("Idempotency-Key")
         .map(
             text -> {

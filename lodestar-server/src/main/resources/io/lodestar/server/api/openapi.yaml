@@ -140,6 +140,55 @@ paths:
                         - $ref: "#/components/schemas/WriteResult"
                         - $ref: "#/components/schemas/WriteFailure"
         default: {$ref: "#/components/responses/Error"}
+  /v1/transactions:
+    parameters: [{$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
+    post:
+      operationId: commitTransaction
+      summary: Applies operations on any rows of any tables in order, all or none. Needs the write permission on each table.
+      description: An error that one operation causes starts with its index, as in ops[2].
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: As for write. Repeat the transaction unchanged, since one on other rows may not notice that its key has been used.
+          schema: {type: string, minLength: 1, maxLength: 255}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Transaction"}
+      responses:
+        "200":
+          description: The outcome is durable, and every change is visible.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TransactionResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cut:
+    get:
+      operationId: findCut
+      summary: Returns a position in each of some tables. Needs the read permission on each.
+      parameters:
+        - {name: tables, in: query, required: true, explode: false, schema: {type: array, minItems: 1, maxItems: 100, items: {type: string}}}
+      responses:
+        "200":
+          description: >
+            Together the positions have each transaction whole or not at all, and every write that was acknowledged
+            before the request. Each serves as the as_of of a scan, and as the from or to of a stream.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [positions]
+                properties:
+                  positions:
+                    type: array
+                    items:
+                      type: object
+                      required: [table, position]
+                      properties:
+                        table: {type: string}
+                        position: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/lookup:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/timeout"}, {$ref: "#/components/parameters/priority"}]
     post:
@@ -256,6 +305,10 @@ paths:
           in: query
           description: earliest, latest, snapshot, a time, or BUCKET:OFFSET,... for only those buckets.
           schema: {type: string, default: earliest}
+        - name: to
+          in: query
+          description: A position, such as that of a cut, before whose offsets the stream ends.
+          schema: {type: string}
         - name: reader
           in: query
           description: Starts at this named reader's offsets, and at from in the buckets without one. It commits nothing.
@@ -410,10 +463,12 @@ components:
       description: Values by column name.
       additionalProperties: {type: [string, number, boolean, "null"]}
     Operation:
+      allOf: [{$ref: "#/components/schemas/OperationFields"}]
+      unevaluatedProperties: false
+    OperationFields:
       type: object
       description: An upsert has row; an update has key, set, add, max and min; a delete has key.
       required: [op]
-      additionalProperties: false
       properties:
         op: {enum: [upsert, update, delete]}
         row: {$ref: "#/components/schemas/Row"}
@@ -433,6 +488,38 @@ components:
       properties:
         op: {const: batch}
         ops: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Operation"}}
+    Transaction:
+      type: object
+      required: [ops]
+      additionalProperties: false
+      properties:
+        op: {const: transaction}
+        ops:
+          type: array
+          minItems: 1
+          maxItems: 100
+          items:
+            allOf: [{$ref: "#/components/schemas/OperationFields"}]
+            required: [table]
+            properties:
+              table: {type: string}
+            unevaluatedProperties: false
+    TransactionResult:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [applied, condition_failed, not_found]}
+        failed_op: {type: integer, description: "Unless it applied, the index of an operation that failed."}
+        results:
+          type: array
+          description: If it applied, the change of each operation, in their order.
+          items:
+            type: object
+            required: [table, bucket, offset]
+            properties:
+              table: {type: string}
+              bucket: {type: integer}
+              offset: {type: integer, format: int64}
     WriteResult:
       type: object
       required: [status, bucket, offset]

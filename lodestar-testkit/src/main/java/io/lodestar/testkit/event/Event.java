@@ -2,6 +2,7 @@ package io.lodestar.testkit.event;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.transaction.TransactionEvent;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ public sealed interface Event
         Event.ClocksBehind,
         Event.ClocksCorrected,
         Event.DeclaredLoss,
+        Event.StockEvent,
+        Event.TransactionInDoubt,
         Event.Failure,
         Event.Fault,
         Event.Trailer,
@@ -123,6 +126,12 @@ public sealed interface Event
 
   /** From now on a node may be declared lost, so a reader may fail at a new epoch. */
   record DeclaredLoss(long startNanos) implements Event {}
+
+  /** An event of the tables on which the transactions run. */
+  record StockEvent(TransactionEvent event) implements Event {}
+
+  /** A transaction that waits for an operator, which only a declared loss may cause. */
+  record TransactionInDoubt(long endNanos, String description) implements Event {}
 
   /** A failed request or node. Only unavailability is {@code expected}. */
   record Failure(String client, long endNanos, boolean expected, String message) implements Event {

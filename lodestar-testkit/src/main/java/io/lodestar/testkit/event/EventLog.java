@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lodestar.testkit.transaction.TransactionEvent;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +29,7 @@ public final class EventLog implements AutoCloseable {
   static {
     MAPPER.registerSubtypes(Event.class.getPermittedSubclasses());
     MAPPER.registerSubtypes(TableEvent.class.getPermittedSubclasses());
+    MAPPER.registerSubtypes(TransactionEvent.class.getPermittedSubclasses());
   }
 
   private final long originNanos = System.nanoTime();

@@ -22,15 +22,18 @@ import io.lodestar.testkit.event.Event.ProjectedScan;
 import io.lodestar.testkit.event.Event.ReaderCommit;
 import io.lodestar.testkit.event.Event.ReaderOffsets;
 import io.lodestar.testkit.event.Event.Scan;
+import io.lodestar.testkit.event.Event.StockEvent;
 import io.lodestar.testkit.event.Event.StreamFinished;
 import io.lodestar.testkit.event.Event.StreamOpened;
 import io.lodestar.testkit.event.Event.TieredOffset;
 import io.lodestar.testkit.event.Event.Trailer;
+import io.lodestar.testkit.event.Event.TransactionInDoubt;
 import io.lodestar.testkit.event.Event.WriteAttempt;
 import io.lodestar.testkit.event.Event.WrongClockMajority;
 import io.lodestar.testkit.event.EventLog;
 import io.lodestar.testkit.event.StreamedChange;
 import io.lodestar.testkit.event.TableEvent;
+import io.lodestar.testkit.transaction.TransactionChecker;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -76,6 +79,7 @@ public final class RecordingChecker {
     selectEvents(events, Failure.class)
         .forEach(failure -> checkFailure(failure, wrongClockPeriods, epochRefusals, report));
     ReusedNameChecker.checkEvents(events, report);
+    checkTransactions(events, report);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
     Optional<Trailer> trailer = selectEvents(events, Trailer.class).findFirst();
@@ -97,6 +101,22 @@ public final class RecordingChecker {
 
   static <T> Stream<T> selectEvents(List<Event> events, Class<T> type) {
     return events.stream().filter(type::isInstance).map(type::cast);
+  }
+
+  private static void checkTransactions(List<Event> events, Report report) {
+    TransactionChecker.Findings findings =
+        TransactionChecker.checkEvents(
+            selectEvents(events, StockEvent.class).map(StockEvent::event).toList());
+    findings
+        .statistics()
+        .forEach((name, count) -> report.updateMaximum("transactions: " + name, count));
+    findings
+        .violations()
+        .forEach(text -> report.addViolation(Violation.Rule.TRANSACTION, "%s", text));
+    selectEvents(
+            events.stream().takeWhile(event -> !(event instanceof DeclaredLoss)).toList(),
+            TransactionInDoubt.class)
+        .forEach(doubt -> report.addViolation(Violation.Rule.TRANSACTION, "%s", doubt));
   }
 
   private static void checkFailure(
@@ -189,6 +209,8 @@ public final class RecordingChecker {
             DeclaredLoss _,
             Failure _,
             Trailer _,
+            StockEvent _,
+            TransactionInDoubt _,
             TableEvent _ -> {}
       }
     }

@@ -26,6 +26,7 @@ public record Violation(Rule rule, String description) {
     ADMIN_EFFECT,
     TABLE_CONTENT,
     STALE_POSITION,
+    TRANSACTION,
     UNEXPECTED_FAILURE
   }
 }

@@ -28,20 +28,50 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
   /** The retries after a failure. Each write that then ends allows two more. */
   private static final int MIN_RETRY_COUNT = 8;
 
+  private static final int MAX_KEY_CORRECTION_COUNT = 3;
+
   private final class Entry implements Receiver {
     final WriteRequest write;
     final long id = dispatcher.addReceiver(this);
-    final long keyId;
+    KeyIdentity key;
+    int keyCorrectionCount;
 
     /** The one of the queue's three sets that has this entry. */
     Set<Entry> owner = unsent;
 
     Entry(WriteRequest write) {
       this.write = write;
-      keyId =
-          write.fingerprint == EncodedTransaction.UNCHECKED_FINGERPRINT
-              ? dispatcher.getLoop().getRandom().nextLong()
-              : requireNonNull(write.idempotencyKey).id();
+      key = requireNonNull(write.idempotencyKey);
+      if (hasGeneratedKey()) {
+        generateKey(key.creationMillis());
+      }
+    }
+
+    boolean hasGeneratedKey() {
+      return write.fingerprint == EncodedTransaction.UNCHECKED_FINGERPRINT;
+    }
+
+    void generateKey(long creationMillis) {
+      key = new KeyIdentity(dispatcher.getLoop().getRandom().nextLong(), false, creationMillis);
+    }
+
+    /**
+     * Replaces a generated key whose time the leader refuses, because of this client's clock or of
+     * the bucket's horizon. That is safe while no transmission can have had an effect.
+     */
+    boolean tryCorrectKey(Refusal refusal, long acceptableMillis) {
+      if ((refusal != Refusal.INVALID && refusal != Refusal.OUTCOME_UNKNOWN)
+          || acceptableMillis <= 0
+          || !hasGeneratedKey()
+          || write.openTransmissionCount > 0
+          || ++keyCorrectionCount > MAX_KEY_CORRECTION_COUNT) {
+        return false;
+      }
+      generateKey(acceptableMillis);
+      moveTo(unsent);
+      allowedRetryCount++;
+      requestSend();
+      return true;
     }
 
     int getCreditCost() {
@@ -86,8 +116,11 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
       if (refusal != Refusal.LEADERSHIP_LOST) {
         write.openTransmissionCount--;
       }
-      if (tag != getTag(id)) {
+      if (tag != getTag(id) || tryCorrectKey(refusal, detail)) {
         return;
+      }
+      if (refusal == Refusal.SCHEMA_OUTDATED) {
+        write.reportOutdatedSchema();
       }
       LodestarException failure = toPermanentFailure(write, refusal, message);
       if (failure == null) {
@@ -203,7 +236,7 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
   }
 
   private void encodeWrite(Entry entry, RequestFrames frames) {
-    KeyIdentity key = requireNonNull(entry.write.idempotencyKey);
+    KeyIdentity key = entry.key;
     ByteWriter frame = frames.getWriteFrame();
     WriteRequestWriter.writeBatchHeader(
         frame,
@@ -212,7 +245,7 @@ final class KeyedWriteQueue extends AbstractWriteQueue {
             getTag(entry.id), entry.write.recordTransmission(frames.getSendNanos())),
         groupId,
         table.getInfo().schema().getId(),
-        entry.keyId,
+        key.id(),
         key.creationMillis(),
         entry.write.fingerprint,
         key.isScoped(),

@@ -1,6 +1,7 @@
 package io.lodestar.client.internal.dispatch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ErrorCode;
@@ -115,6 +116,10 @@ public final class WriteRequest extends Request {
    */
   void updateEncoding() {
     if (encoder == null) {
+      if (idempotencyKey != null && callback instanceof TransactionCallback transaction) {
+        operation = requireNonNullElse(transaction.encodeIfAltered(), requireNonNull(operation));
+        operationLength = operation.length;
+      }
       return;
     }
     Schema schema = table.getInfo().schema();
@@ -179,6 +184,12 @@ public final class WriteRequest extends Request {
       }
     } catch (Throwable e) {
       logCallbackFailure(e);
+    }
+  }
+
+  void reportOutdatedSchema() {
+    if (callback instanceof TransactionCallback transaction) {
+      transaction.onOutdatedSchema();
     }
   }
 

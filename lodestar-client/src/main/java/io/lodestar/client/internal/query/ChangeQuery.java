@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from {@code earliest}, {@code latest}, a time, or the first offset of each bucket to read;
  *     or {@code snapshot}, for the current rows as inserts and then every later change
+ * @param to null, or a position with the exclusive end offsets
  * @param columns null for all
  * @param follow whether to wait for new changes, instead of stopping at the current end
  * @param buckets null for all, or for those that {@code from} names
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeQuery(
     String from,
+    @Nullable String to,
     @Nullable List<String> columns,
     boolean follow,
     @Nullable List<Integer> buckets,
@@ -62,6 +64,13 @@ public record ChangeQuery(
 
   public void run(Table table, ResultSink sink, ScanAdmission admission) {
     checkArgument(columns == null || !columns.isEmpty(), "the column list is empty");
+    checkArgument(
+        to == null || !(follow || from.equalsIgnoreCase("snapshot")),
+        "a stream with an end position can neither follow nor start from a snapshot");
+    StreamEnd end = follow ? StreamEnd.NEVER : StreamEnd.CURRENT;
+    if (to != null) {
+      end = new StreamEnd.AtOffsets(Positions.parseOffsets(to, "a position"));
+    }
     List<Integer> selected =
         buckets != null
             ? buckets
@@ -88,7 +97,7 @@ public record ChangeQuery(
     StreamOptions options =
         StreamOptions.DEFAULT
             .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
-            .withEnd(follow ? StreamEnd.NEVER : StreamEnd.CURRENT)
+            .withEnd(end)
             .withBuckets(buckets)
             .withColumns(columns)
             .withIncludeExpired(includesExpired);

@@ -1,7 +1,5 @@
 package io.lodestar.client.internal.transaction;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
@@ -14,19 +12,16 @@ import io.lodestar.client.internal.dispatch.TransactionCallback;
 import io.lodestar.client.internal.dispatch.WriteRequest;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
-import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationErrors;
+import io.lodestar.core.protocol.RepetitionProbes;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.schema.SchemaMismatchException;
 import io.lodestar.core.schema.UnknownColumnException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,13 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionCall {
   /**
    * {@code encoder} returns one operation of {@code OperationWriter}, or throws {@link
-   * IllegalArgumentException}. After an unknown column it is called again, on the event loop.
+   * IllegalArgumentException}. After a schema change it is called again, on the event loop.
    */
   public record Operation(Table table, Function<Schema, byte[]> encoder) {}
 
   private final Lodestar client;
   private final ClientContext context;
   private final List<Operation> operations;
+  private final TransactionEncoder encoder;
   private final @Nullable KeyIdentity idempotencyKey;
   private final long startNanos;
   private final Set<TableContext> refreshedTables = new HashSet<>();
@@ -56,6 +52,7 @@ public final class TransactionCall {
     this.client = client;
     this.operations = List.copyOf(operations);
     this.idempotencyKey = idempotencyKey;
+    encoder = new TransactionEncoder(this.operations);
     context = ClientInternals.getContext(client);
     startNanos = context.getLoop().getNanoTime();
   }
@@ -71,56 +68,63 @@ public final class TransactionCall {
   private void submitOrFail() {
     try {
       EncodedTransaction.checkOperationCount(operations.size());
-      List<EncodedTransaction.Element> elements = encodeOperations();
-      if (elements != null) {
-        submit(new EncodedTransaction(elements));
-      }
-    } catch (IllegalArgumentException e) {
-      result.completeExceptionally(
-          new LodestarException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e));
+      checkTables();
+      EncodedTransaction transaction = encoder.encodeWithCurrentSchemas();
+      submit(transaction, transaction.getBytes());
+    } catch (TransactionEncoder.Mismatch e) {
+      handleMismatch(e);
     } catch (RuntimeException e) {
-      result.completeExceptionally(e);
+      fail(e);
     }
   }
 
-  /** Returns null if it has started to fetch a schema, after which the submission is repeated. */
-  private @Nullable List<EncodedTransaction.Element> encodeOperations() {
-    // Another thread may learn of a new schema meanwhile, but a table's operations must share one.
-    Map<TableContext, TableInfo> definitions = new HashMap<>();
-    List<EncodedTransaction.Element> elements = new ArrayList<>(operations.size());
-    for (Operation operation : operations) {
-      TableContext table = ClientInternals.getContext(operation.table());
-      try {
-        checkUsable(table);
-        TableInfo info = definitions.computeIfAbsent(table, TableContext::getInfo);
-        elements.add(
-            new EncodedTransaction.Element(info, operation.encoder().apply(info.schema())));
-      } catch (SchemaMismatchException e) {
-        if (!refreshedTables.add(table)) {
-          throw toOperationFailure(
-              elements.size(),
-              e instanceof UnknownColumnException unknown
-                  ? table.getDefinition().toUnknownColumnFailure(unknown)
-                  : e);
-        }
-        submitAfterRefresh(table, elements.size());
-        return null;
-      } catch (IllegalArgumentException | LodestarException e) {
-        throw toOperationFailure(elements.size(), e);
+  private void checkTables() {
+    for (int index = 0; index < operations.size(); index++) {
+      TableContext table = encoder.getTable(index);
+      RuntimeException failure =
+          table.getClient().equals(context)
+              ? table.getFailure()
+              : new IllegalArgumentException(
+                  "table '" + table.getInfo().name() + "' was opened by another client");
+      if (failure != null) {
+        throw toOperationFailure(index, failure);
       }
     }
-    return elements;
   }
 
-  private void checkUsable(TableContext table) {
-    checkArgument(
-        table.getClient().equals(context),
-        "table '%s' was opened by another client",
-        table.getInfo().name());
-    LodestarException failure = table.getFailure();
-    if (failure != null) {
-      throw failure;
+  private void handleMismatch(TransactionEncoder.Mismatch mismatch) {
+    TableContext table = encoder.getTable(mismatch.operationIndex);
+    if (refreshedTables.add(table)) {
+      submitAfterRefresh(table, mismatch.operationIndex);
+      return;
     }
+    LodestarException failure =
+        toOperationFailure(
+            mismatch.operationIndex,
+            mismatch.failure instanceof UnknownColumnException unknown
+                ? table.getDefinition().toUnknownColumnFailure(unknown)
+                : mismatch.failure);
+    try {
+      // It may repeat a transaction from before a schema change, whose result it must get.
+      EncodedTransaction earlier =
+          idempotencyKey == null || failure.getCode() != ErrorCode.INVALID_ARGUMENT
+              ? null
+              : encoder.encodeWithEarlierSchemas();
+      if (earlier == null) {
+        throw failure;
+      }
+      submit(earlier, RepetitionProbes.encodeProbe(earlier.computeFingerprint(), 0, failure));
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void fail(RuntimeException failure) {
+    result.completeExceptionally(
+        failure instanceof IllegalArgumentException
+            ? new LodestarException(
+                ErrorCode.INVALID_ARGUMENT, String.valueOf(failure.getMessage()), failure)
+            : failure);
   }
 
   private void submitAfterRefresh(TableContext table, int operationIndex) {
@@ -137,7 +141,7 @@ public final class TransactionCall {
             });
   }
 
-  private void submit(EncodedTransaction transaction) {
+  private void submit(EncodedTransaction transaction, byte[] write) {
     long timeoutNanos = Long.MAX_VALUE;
     for (Operation operation : operations) {
       timeoutNanos = Math.min(timeoutNanos, ClientInternals.getTimeoutNanos(operation.table()));
@@ -154,29 +158,57 @@ public final class TransactionCall {
             ? idempotencyKey
             : new KeyIdentity(0, false, context.getLoop().getCurrentTimeMicros() / 1000);
     int coordinatorIndex = transaction.selectCoordinator(key);
+    long fingerprint =
+        idempotencyKey != null
+            ? transaction.computeFingerprint()
+            : EncodedTransaction.UNCHECKED_FINGERPRINT;
     var request =
         new WriteRequest(
-            ClientInternals.getContext(operations.get(coordinatorIndex).table()),
+            encoder.getTable(coordinatorIndex),
             transaction.getBucket(coordinatorIndex),
-            transaction.getBytes(),
+            write,
             key,
-            idempotencyKey != null
-                ? transaction.computeFingerprint()
-                : EncodedTransaction.UNCHECKED_FINGERPRINT,
-            new Callback(transaction, result));
+            fingerprint,
+            new Callback(transaction, fingerprint, coordinatorIndex));
     ClientInternals.getDispatcher(client).submit(List.of(request), timeoutNanos);
   }
 
-  private static LodestarException toOperationFailure(int operationIndex, RuntimeException cause) {
+  static LodestarException toOperationFailure(int operationIndex, RuntimeException cause) {
     return new LodestarException(
         cause instanceof LodestarException known ? known.getCode() : ErrorCode.INVALID_ARGUMENT,
         OperationErrors.formatMessage("ops", operationIndex, cause),
         cause);
   }
 
-  private record Callback(
-      EncodedTransaction transaction, CompletableFuture<TransactionResult> result)
-      implements TransactionCallback {
+  private final class Callback implements TransactionCallback {
+    private final EncodedTransaction transaction;
+    private final long fingerprint;
+    private final int coordinatorIndex;
+
+    Callback(EncodedTransaction transaction, long fingerprint, int coordinatorIndex) {
+      this.transaction = transaction;
+      this.fingerprint = fingerprint;
+      this.coordinatorIndex = coordinatorIndex;
+    }
+
+    @Override
+    public void onOutdatedSchema() {
+      encoder.getTables().forEach(TableContext::requestSchemaRefresh);
+    }
+
+    /** An earlier transmission may have applied, so an operation that is now invalid is a probe. */
+    @Override
+    public byte @Nullable [] encodeIfAltered() {
+      try {
+        return encoder.isOutdated() ? encoder.encodeWithCurrentSchemas().getBytes() : null;
+      } catch (TransactionEncoder.Mismatch e) {
+        return RepetitionProbes.encodeProbe(
+            fingerprint, 0, toOperationFailure(e.operationIndex, e.failure));
+      } catch (LodestarException | IllegalArgumentException e) {
+        return RepetitionProbes.encodeProbe(fingerprint, 0, e);
+      }
+    }
+
     @Override
     public void onCommit(long[] partOffsets) {
       try {
@@ -191,11 +223,10 @@ public final class TransactionCall {
       }
     }
 
+    /** A probe for a transaction within one bucket gets the result of a write. */
     @Override
     public void onResult(WriteStatus status, int bucket, long offset) {
-      onFailure(
-          new LodestarException(
-              ErrorCode.INVALID_ARGUMENT, "the idempotency key belongs to a different write"));
+      onCommit(new long[] {offset});
     }
 
     @Override
@@ -208,7 +239,18 @@ public final class TransactionCall {
 
     @Override
     public void onFailure(LodestarException failure) {
-      result.completeExceptionally(failure);
+      ErrorCode code = failure.getCode();
+      String message = failure.getMessage();
+      if (code == ErrorCode.INVALID_ARGUMENT
+          && message.endsWith(EncodedTransaction.DROPPED_ERROR)) {
+        result.completeExceptionally(new LodestarException(ErrorCode.NOT_FOUND, message, failure));
+      } else if ((code == ErrorCode.NOT_FOUND || code == ErrorCode.PERMISSION_DENIED)
+          && !message.startsWith("ops[")) {
+        // The request did not get past the checks of the coordinator's own table.
+        result.completeExceptionally(toOperationFailure(coordinatorIndex, failure));
+      } else {
+        result.completeExceptionally(failure);
+      }
     }
   }
 }

@@ -199,7 +199,7 @@ public final class KeyOverlay {
           Refusal.INVALID, "the idempotency key was already used for a different write");
     }
     return result.status() == null
-        ? refuseAsUnknown("a node that was declared lost may have held its result")
+        ? refuseAsUnknown(0, "a node that was declared lost may have held its result")
         : null;
   }
 
@@ -209,8 +209,13 @@ public final class KeyOverlay {
     }
     long nowMillis = readClockMillis();
     long horizonMillis = table.getHorizonMillis();
+    long acceptableMillis =
+        horizonMillis >= nowMillis + KeyIdentity.MAX_LEAD_MILLIS
+            ? 0
+            : Math.max(nowMillis, horizonMillis + 1);
     if (creationMillis <= horizonMillis) {
       return refuseAsUnknown(
+          acceptableMillis,
           "it was created at %s, and the bucket may lack the results of keys up to its horizon of %s, %s"
               .formatted(
                   Instant.ofEpochMilli(creationMillis),
@@ -225,13 +230,15 @@ public final class KeyOverlay {
     // Until the leader's own clock is verified, it may be the wrong one.
     return new RequestRefusal(
         clock.readTime().verified() ? Refusal.INVALID : Refusal.NOT_READY,
+        acceptableMillis,
         "the idempotency key was created at %s, which is over a minute ahead of the cluster time %s; check the clock that created it"
             .formatted(Instant.ofEpochMilli(creationMillis), Instant.ofEpochMilli(nowMillis)));
   }
 
-  private static RequestRefusal refuseAsUnknown(String cause) {
+  private static RequestRefusal refuseAsUnknown(long acceptableMillis, String cause) {
     return new RequestRefusal(
         Refusal.OUTCOME_UNKNOWN,
+        acceptableMillis,
         "the outcome of this idempotency key is unknown: "
             + cause
             + ". This attempt had no effect; read the row before you write again with a new key");
@@ -244,7 +251,8 @@ public final class KeyOverlay {
   }
 
   private static void writeResult(ByteWriter frame, WriteRequestBatch batch, KeyResult result) {
-    if (result.status() == WriteStatus.APPLIED && batch.isTransaction()) {
+    if (result.status() == WriteStatus.APPLIED
+        && (batch.isTransaction() || result.partOffsets() != null)) {
       Responses.writeTransactionResult(
           frame,
           batch.tag(),

@@ -329,7 +329,9 @@ public final class TransactionLoad {
     startCall(
         client,
         request,
-        ClientInternals.commitTransaction(client.process().client(), transaction, request.key())
+        (request.key() == null
+                ? client.process().client().commitTransactionAsync(transaction)
+                : client.process().client().commitTransactionAsync(transaction, request.key()))
             .thenApply(StockTables::toOutcome));
   }
 

@@ -11,7 +11,6 @@ import io.lodestar.client.Table;
 import io.lodestar.client.Transaction;
 import io.lodestar.client.TransactionResult;
 import io.lodestar.client.Write;
-import io.lodestar.client.internal.ClientInternals;
 import io.lodestar.client.internal.transaction.TransactionAdmin;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.HealthProblem;
@@ -107,7 +106,9 @@ final class TransactionScenario {
   }
 
   CompletableFuture<TransactionResult> commit(Transaction transaction, String key) {
-    return ClientInternals.commitTransaction(client, transaction, key);
+    return key == null
+        ? client.commitTransactionAsync(transaction)
+        : client.commitTransactionAsync(transaction, key);
   }
 
   /** Returns a new key whose time makes {@link #coordinator} coordinate. */

@@ -1,0 +1,104 @@
+package io.lodestar.cli.transaction;
+
+import io.lodestar.client.Assignment;
+import io.lodestar.client.Guard;
+import io.lodestar.client.IdempotencyKeys;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.Transaction;
+import io.lodestar.client.TransactionResult;
+import io.lodestar.client.Write;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Baskets that each want one unit of the scarce SKU, and some of 14 others. Any process derives the
+ * same baskets and idempotency keys from the two components.
+ */
+record FlashSale(String name, long startMillis) {
+  static final int BASKET_COUNT = 1000;
+  static final int SKU_COUNT = 100;
+  static final int SCARCE_SKU = 0;
+  private static final int SKUS_PER_BASKET = 15;
+
+  /**
+   * Arguments: the servers and the components. Submits all baskets at once, after a line of input.
+   */
+  public static void main(String[] arguments) throws IOException {
+    var sale = new FlashSale(arguments[1], Long.parseLong(arguments[2]));
+    try (Lodestar client = Lodestar.connectToCluster(arguments[0])) {
+      List<Transaction> transactions = sale.createTransactions(client);
+      System.out.println("ready");
+      System.in.read();
+      List<CompletableFuture<?>> results = new ArrayList<>();
+      for (Transaction transaction : transactions) {
+        int basket = results.size();
+        results.add(
+            sale.commitBasket(client, transaction, basket)
+                .handle((result, failure) -> failure == null ? result : "failed: " + failure)
+                .thenAccept(result -> System.out.println(basket + " " + result)));
+      }
+      results.forEach(CompletableFuture::join);
+    }
+  }
+
+  String getInventoryName() {
+    return name + "_inventory";
+  }
+
+  String getOrdersName() {
+    return name + "_orders";
+  }
+
+  /** Returns the units by SKU. The scarce one is first. */
+  static Map<Integer, Integer> listItems(int basket) {
+    var random = new Random(basket);
+    Map<Integer, Integer> items = new TreeMap<>(Map.of(SCARCE_SKU, 1));
+    while (items.size() < SKUS_PER_BASKET) {
+      items.put(random.nextInt(1, SKU_COUNT), random.nextInt(1, 4));
+    }
+    return items;
+  }
+
+  List<Transaction> createTransactions(Lodestar client) {
+    Table inventory = client.openTable(getInventoryName());
+    Table orders = client.openTable(getOrdersName());
+    return IntStream.range(0, BASKET_COUNT)
+        .mapToObj(basket -> createTransaction(inventory, orders, basket))
+        .toList();
+  }
+
+  CompletableFuture<TransactionResult> commitBasket(
+      Lodestar client, Transaction transaction, int basket) {
+    // The key's time selects the coordinator.
+    Instant creationTime = Instant.ofEpochMilli(startMillis - basket);
+    return client.commitTransactionAsync(
+        transaction, IdempotencyKeys.formatKey(creationTime, "basket-" + basket));
+  }
+
+  /** The order has no guard, so that nothing but its key keeps a basket from applying twice. */
+  private static Transaction createTransaction(Table inventory, Table orders, int basket) {
+    var transaction = new Transaction();
+    listItems(basket)
+        .forEach(
+            (sku, units) ->
+                transaction.addWrite(
+                    inventory,
+                    Write.update(Row.of("sku", sku), Assignment.addValue("stock", -units))
+                        .withGuard(Guard.parse("stock >= " + units))));
+    if (basket % 20 == 0) {
+      // This locks a row that other baskets share, so that attempts conflict.
+      Row key = Row.of("sku", 1 + basket % (SKU_COUNT - 1));
+      transaction.addWrite(inventory, Write.update(key, Assignment.setValue("marker", basket)));
+    }
+    return transaction.addWrite(orders, Write.upsert(Row.of("basket", basket)));
+  }
+}
