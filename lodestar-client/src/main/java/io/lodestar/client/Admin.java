@@ -280,6 +280,20 @@ public final class Admin {
     return changeOptions(table, options, /* expiryConfirmed= */ true);
   }
 
+  /**
+   * Sets the number of replicas of each bucket. The controller then adds or removes replicas in the
+   * background, and {@link #getClusterStatus} shows the progress.
+   */
+  @CanIgnoreReturnValue
+  public TableInfo setReplicaCount(String table, int replicaCount) {
+    return context.awaitMutation(() -> setReplicaCountAsync(table, replicaCount));
+  }
+
+  public CompletableFuture<TableInfo> setReplicaCountAsync(String table, int replicaCount) {
+    return setTableOptionsAsync(
+        table, Map.of(TableInfo.REPLICAS_OPTION, Integer.toString(replicaCount)));
+  }
+
   /** Returns the tables that the caller may read or write, by name. It needs the controller. */
   public List<TableInfo> listTables() {
     return context.await(this::listTablesAsync);

@@ -19,7 +19,7 @@ final class SetOptionsCommand extends NamedTableSubcommand {
       index = "1..*",
       arity = "1..*",
       paramLabel = "KEY=VALUE",
-      description = "Such as retention=90d.")
+      description = "Such as retention=90d or replicas=5.")
   Map<String, String> options = new TreeMap<>();
 
   @Option(names = "--yes", description = "Confirms a retention that expires existing history.")

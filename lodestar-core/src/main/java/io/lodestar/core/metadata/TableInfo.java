@@ -32,6 +32,9 @@ public record TableInfo(
   /** Marks a restored table. Its value is the UUID of the source table. */
   public static final String RESTORED_OPTION = "restored-from";
 
+  /** Sets {@link #replicaCount} in a change of the options. It is not stored among them. */
+  public static final String REPLICAS_OPTION = "replicas";
+
   public TableInfo {
     Column.checkName("table", name);
     checkArgument(
@@ -90,6 +93,11 @@ public record TableInfo(
         newOptions,
         initialColumnCount,
         reusesName);
+  }
+
+  public TableInfo withReplicaCount(int newCount) {
+    return new TableInfo(
+        id, uuid, name, schema, bucketCount, newCount, options, initialColumnCount, reusesName);
   }
 
   public void checkBucket(int bucket) {

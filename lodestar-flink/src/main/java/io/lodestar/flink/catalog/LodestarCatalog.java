@@ -184,6 +184,14 @@ final class LodestarCatalog extends TableOnlyCatalog {
       }
       throw new TableNotExistException(getName(), path);
     }
+    if (changes.size() == 1
+        && changes.get(0) instanceof TableChange.SetOption option
+        && option.getKey().equals(REPLICAS_OPTION)) {
+      getClient()
+          .getAdmin()
+          .setTableOptions(path.getObjectName(), Map.of(REPLICAS_OPTION, option.getValue()));
+      return;
+    }
     List<SchemaChange> schemaChanges =
         changes.stream().map(LodestarCatalog::toSchemaChange).toList();
     // An invalid change must fail the statement before any is made.
@@ -207,7 +215,7 @@ final class LodestarCatalog extends TableOnlyCatalog {
       }
     }
     throw newUnsupportedException(
-        "changes to a table other than appending, dropping, renaming and widening columns");
+        "changes to a table other than appending, dropping, renaming and widening columns, and setting 'replicas'");
   }
 
   private Optional<Schema> findSchema(ObjectPath path) {

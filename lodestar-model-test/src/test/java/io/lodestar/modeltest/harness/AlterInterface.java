@@ -1,10 +1,13 @@
 package io.lodestar.modeltest.harness;
 
+import io.lodestar.client.Admin;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.modeltest.model.Alteration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Submits an alteration through the Java client, the command line or HTTP. */
@@ -12,24 +15,38 @@ final class AlterInterface {
   private AlterInterface() {}
 
   static void submitAlteration(RandomTable table, Random random, Alteration alteration) {
+    submitChange(
+        table,
+        random,
+        admin -> admin.alterColumns(table.name(), toSchemaChange(alteration)),
+        Stream.concat(Stream.of("table", "alter", table.name()), toOptions(alteration)).toList(),
+        toRequest(alteration));
+  }
+
+  static void submitReplicaCount(RandomTable table, Random random, int count) {
+    submitChange(
+        table,
+        random,
+        admin -> admin.setReplicaCount(table.name(), count),
+        List.of("table", "set", table.name(), "replicas=" + count),
+        Map.of("replicas", count));
+  }
+
+  private static void submitChange(
+      RandomTable table,
+      Random random,
+      Consumer<Admin> call,
+      List<String> arguments,
+      Map<String, Object> request) {
     switch (random.nextInt(3)) {
-      case 0 ->
-          table
-              .cluster()
-              .getClient(ClientRole.ADMIN)
-              .getAdmin()
-              .alterColumns(table.name(), toSchemaChange(alteration));
-      case 1 ->
-          table.runCommand(
-              random,
-              Stream.concat(Stream.of("table", "alter", table.name()), toOptions(alteration))
-                  .toList());
+      case 0 -> call.accept(table.cluster().getClient(ClientRole.ADMIN).getAdmin());
+      case 1 -> table.runCommand(random, arguments);
       default ->
           HttpCaller.requireSuccess(
               table
                   .cluster()
                   .getHttpCaller()
-                  .postJson(random, table.name() + "/alter", toRequest(alteration), null));
+                  .postJson(random, table.name() + "/alter", request, null));
     }
   }
 

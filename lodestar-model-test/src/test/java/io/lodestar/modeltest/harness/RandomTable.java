@@ -155,6 +155,10 @@ public record RandomTable(
         operations.alterKeys(alteration, model.getSchema());
       }
     } while (random.nextInt(3) == 0);
+    if (random.nextInt(4) == 0) {
+      // The replicas move during the following writes and reads.
+      AlterInterface.submitReplicaCount(this, random, random.nextInt(1, 4));
+    }
   }
 
   private void addRandomColumn(Random random) {

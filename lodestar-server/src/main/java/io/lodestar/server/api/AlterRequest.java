@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** The body of {@code POST /v1/tables/NAME/alter}, which has exactly one field. */
 final class AlterRequest {
   private static final String FIELD_NAMES =
-      "add_column, drop_column, rename_columns or widen_column";
+      "add_column, drop_column, rename_columns, widen_column or replicas";
 
   private AlterRequest() {}
 
@@ -32,23 +32,30 @@ final class AlterRequest {
         FIELD_NAMES);
     String field = request.fieldNames().next();
     JsonNode value = request.get(field);
-    SchemaChange change =
-        switch (field) {
-          case "add_column" -> new SchemaChange.AddColumn(Column.parse(getText(field, value)));
-          case "drop_column" -> new SchemaChange.DropColumn(getText(field, value));
-          case "rename_columns" -> new SchemaChange.RenameColumns(getTexts(field, value));
-          case "widen_column" -> {
-            Map<String, String> types = getTexts(field, value);
-            checkArgument(
-                types.size() == 1, "widen_column has %s columns; expected one", types.size());
-            Map.Entry<String, String> only = types.entrySet().iterator().next();
-            yield new SchemaChange.WidenColumn(only.getKey(), DataType.parse(only.getValue()));
-          }
-          default ->
-              throw new IllegalArgumentException(
-                  "unknown field '" + field + "'; expected " + FIELD_NAMES);
-        };
-    return admin.alterColumnsAsync(table, change);
+    return switch (field) {
+      case "replicas" -> {
+        checkArgument(value.isInt(), "'replicas' must be an integer");
+        yield admin.setReplicaCountAsync(table, value.intValue());
+      }
+      default -> admin.alterColumnsAsync(table, parseChange(field, value));
+    };
+  }
+
+  private static SchemaChange parseChange(String field, JsonNode value) {
+    return switch (field) {
+      case "add_column" -> new SchemaChange.AddColumn(Column.parse(getText(field, value)));
+      case "drop_column" -> new SchemaChange.DropColumn(getText(field, value));
+      case "rename_columns" -> new SchemaChange.RenameColumns(getTexts(field, value));
+      case "widen_column" -> {
+        Map<String, String> types = getTexts(field, value);
+        checkArgument(types.size() == 1, "widen_column has %s columns; expected one", types.size());
+        Map.Entry<String, String> only = types.entrySet().iterator().next();
+        yield new SchemaChange.WidenColumn(only.getKey(), DataType.parse(only.getValue()));
+      }
+      default ->
+          throw new IllegalArgumentException(
+              "unknown field '" + field + "'; expected " + FIELD_NAMES);
+    };
   }
 
   private static JsonNode parseBody(byte[] body) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
@@ -169,14 +170,75 @@ final class TableAdmin {
         request.options() == null || !request.options().containsKey(TableInfo.RESTORED_OPTION),
         "table option '%s' cannot be changed",
         TableInfo.RESTORED_OPTION);
-    Map<String, String> changes = checkOptions(request.options());
+    Map<String, String> changes =
+        request.options() == null ? new TreeMap<>() : new TreeMap<>(request.options());
+    Integer replicaCount =
+        changes.containsKey(TableInfo.REPLICAS_OPTION)
+            ? parseReplicaCount(changes.remove(TableInfo.REPLICAS_OPTION))
+            : null;
+    checkOptions(changes);
     return updateTable(
         new AdminRequest(
             request.requestId(),
             ChangeVersions.getOptionsSubject(request.tableUuid()),
             request.baseVersion()),
-        editor -> getLiveTable(editor, request.table(), request.tableUuid()),
+        editor -> {
+          TableInfo table = getLiveTable(editor, request.table(), request.tableUuid());
+          if (replicaCount != null && replicaCount > table.replicaCount()) {
+            checkGrowth(editor.getBase(), table, replicaCount);
+          }
+          return replicaCount == null ? table : table.withReplicaCount(replicaCount);
+        },
         table -> table.withOptions(mergeOptions(table.options(), changes)));
+  }
+
+  private static int parseReplicaCount(@Nullable String text) {
+    Integer count = text == null ? null : Ints.tryParse(text);
+    checkArgument(
+        count != null && count >= 1 && count <= MAX_REPLICA_COUNT,
+        "invalid replicas='%s'; expected an integer from 1 to %s",
+        text,
+        MAX_REPLICA_COUNT);
+    return count;
+  }
+
+  /** Checks that the active nodes can hold {@code replicaCount} replicas of each bucket. */
+  private void checkGrowth(ClusterMetadata metadata, TableInfo table, int replicaCount) {
+    Multiset<Integer> replicaCounts = countReplicas(metadata);
+    int nodeCount = 0;
+    long freeCount = 0;
+    for (NodeMetadata node : metadata.getMembers()) {
+      int nodeId = node.info().id();
+      if (node.state() == NodeState.ACTIVE) {
+        ControllerRpcs.NodeReport report = leadership.getTracker().findReport(nodeId);
+        nodeCount++;
+        freeCount +=
+            report == null
+                ? table.bucketCount()
+                : Math.max(0, report.maxReplicaCount() - replicaCounts.count(nodeId));
+      }
+    }
+    if (nodeCount < replicaCount) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "replicas=%d needs as many active storage nodes, but the cluster has %d"
+              .formatted(replicaCount, nodeCount));
+    }
+    long addedCount = (long) (replicaCount - table.replicaCount()) * table.bucketCount();
+    if (addedCount > freeCount) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "replicas=%d adds %d replicas, but the nodes' heaps allow %d more; use more nodes or a larger heap"
+              .formatted(replicaCount, addedCount, freeCount));
+    }
+  }
+
+  private static Multiset<Integer> countReplicas(ClusterMetadata metadata) {
+    Multiset<Integer> replicaCounts = TreeMultiset.create();
+    for (TableMetadata table : metadata.tables().values()) {
+      table.buckets().forEach(placement -> replicaCounts.addAll(placement.replicas()));
+    }
+    return replicaCounts;
   }
 
   private CompletableFuture<TableInfo> updateTable(
@@ -249,9 +311,7 @@ final class TableAdmin {
     Multiset<Integer> replicaCounts = TreeMultiset.create();
     replicasByBucket.forEach(replicaCounts::addAll);
     List<Integer> chosenNodes = List.copyOf(replicaCounts.elementSet());
-    for (TableMetadata table : metadata.tables().values()) {
-      table.buckets().forEach(placement -> replicaCounts.addAll(placement.replicas()));
-    }
+    replicaCounts.addAll(countReplicas(metadata));
     for (int nodeId : chosenNodes) {
       ControllerRpcs.NodeReport report = leadership.getTracker().findReport(nodeId);
       if (report != null && replicaCounts.count(nodeId) > report.maxReplicaCount()) {
@@ -307,6 +367,7 @@ final class TableAdmin {
         MAX_TOTAL_BUCKET_COUNT);
   }
 
+  @CanIgnoreReturnValue
   private Map<String, String> checkOptions(@Nullable Map<String, String> options) {
     Map<String, String> checked = options == null ? Map.of() : options;
     checked.forEach(

@@ -82,8 +82,12 @@ class SchemaChangeSimulationTest {
       Runnable repair = injectFault();
       scenario.simulation.schedule(Duration.ofMillis(random.nextInt(4000)), repair);
       alterTable();
+      if (random.nextInt(3) == 0) {
+        int replicaCount = random.nextInt(3, NODE_COUNT + 1);
+        scenario.await(scenario.admin.setReplicaCountAsync(scenario.getName(), replicaCount));
+      }
       scenario.simulation.runFor(Duration.ofMillis(4000 + random.nextInt(1000)));
-      scenario.cluster.awaitHealthy();
+      scenario.awaitReplicas();
       Stream.generate(() -> stream.nextChange(Duration.ZERO))
           .takeWhile(Objects::nonNull)
           .forEach(liveChanges::add);

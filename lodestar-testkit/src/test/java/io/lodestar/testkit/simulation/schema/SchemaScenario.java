@@ -14,6 +14,7 @@ import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -62,13 +63,13 @@ final class SchemaScenario {
 
   /** Opens the table in a new client, which learns of no later change by itself. */
   Table openSeparately() {
-    return await(startClient().openTableAsync(table.getInfo().name()));
+    return await(startClient().openTableAsync(getName()));
   }
 
   /** {@code changes} are in their stored form, such as {@code _drop note}. */
   void alterColumns(String changes) {
     SchemaChange.parseList(changes)
-        .forEach(change -> await(admin.alterColumnsAsync(table.getInfo().name(), change)));
+        .forEach(change -> await(admin.alterColumnsAsync(getName(), change)));
   }
 
   Row lookUp(int id) {
@@ -148,5 +149,23 @@ final class SchemaScenario {
   @CanIgnoreReturnValue
   <T> T await(CompletableFuture<T> future) {
     return simulation.await("a call completes", SimulatedCluster.TIMEOUT.multipliedBy(2), future);
+  }
+
+  String getName() {
+    return table.getInfo().name();
+  }
+
+  /** Waits until each bucket has the number of replicas that the table's definition states. */
+  void awaitReplicas() {
+    cluster.pollUntil(
+        "the buckets have their replicas",
+        () -> {
+          if (cluster.findProblem().isPresent()) {
+            return false;
+          }
+          TableMetadata known = cluster.getNode(1).findMetadata().orElseThrow().getTable(getName());
+          return known.buckets().stream()
+              .allMatch(bucket -> bucket.replicas().size() == known.info().replicaCount());
+        });
   }
 }
