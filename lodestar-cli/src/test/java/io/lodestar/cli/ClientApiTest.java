@@ -44,7 +44,9 @@ class ClientApiTest {
           "io.lodestar.core.runtime.Environment",
           "io.lodestar.core.runtime.EventLoop",
           "io.lodestar.core.schema.Column",
+          "io.lodestar.core.schema.DataType",
           "io.lodestar.core.schema.Schema",
+          "io.lodestar.core.schema.SchemaChange",
           "io.lodestar.core.stream.ChangeCursor",
           "io.lodestar.core.trace.RequestTrace",
           "io.lodestar.parquet.ScanMemory");

@@ -44,9 +44,9 @@ public final class Admin {
 
   private final ClientContext context;
   private final GenerationResolver generations;
-  private final Function<String, CompletableFuture<Table>> tableOpener;
+  private final Function<TableInfo, CompletableFuture<Table>> tableOpener;
 
-  Admin(ClientContext context, Function<String, CompletableFuture<Table>> tableOpener) {
+  Admin(ClientContext context, Function<TableInfo, CompletableFuture<Table>> tableOpener) {
     this.tableOpener = tableOpener;
     this.context = context;
     generations = new GenerationResolver(context);
@@ -251,7 +251,26 @@ public final class Admin {
                     change instanceof SchemaChange.AddColumn
                         ? CompletableFuture.completedFuture(altered)
                         : SchemaBarrier.awaitLogged(
-                            tableOpener.apply(table), altered, context.getLoop())),
+                            tableOpener.apply(altered), altered, context.getLoop())),
+        ClientContext::newClosedDuringMutationException);
+  }
+
+  /**
+   * Gives a table another name, and frees the old one. Its open handles, streams and positions stay
+   * valid. Grants belong to names, so those of {@code newName} apply from now on.
+   */
+  @CanIgnoreReturnValue
+  public TableInfo renameTable(String table, String newName) {
+    return context.awaitMutation(() -> renameTableAsync(table, newName));
+  }
+
+  public CompletableFuture<TableInfo> renameTableAsync(String table, String newName) {
+    return context.failOnClose(
+        changeTable(
+                AdminRpcs.RENAME_TABLE,
+                table,
+                (id, uuid, version) -> new AdminRpcs.RenameTable(id, table, uuid, version, newName))
+            .thenApplyAsync(context::updateTableInfo, context.getLoop()),
         ClientContext::newClosedDuringMutationException);
   }
 

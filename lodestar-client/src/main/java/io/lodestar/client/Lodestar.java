@@ -15,6 +15,7 @@ import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class Lodestar implements AutoCloseable {
     this.context = context;
     this.ownedEnvironment = ownedEnvironment;
     dispatcher = new Dispatcher(context);
-    admin = new Admin(context, this::openTableAsync);
+    admin = new Admin(context, info -> reopenTableAsync(info.name(), info.uuid()));
   }
 
   /** Creates a client for {@code HOST:PORT[,HOST:PORT...]}. Connections open on demand. */
@@ -76,9 +77,23 @@ public final class Lodestar implements AutoCloseable {
   }
 
   public CompletableFuture<Table> openTableAsync(String name) {
-    return context
-        .openTable(name)
-        .thenApply(table -> new Table(table, dispatcher, context.getConfig().requestTimeout()));
+    return context.openTable(name).thenApply(this::createHandle);
+  }
+
+  /**
+   * Opens the table with {@code uuid}, even if it was renamed. If it was dropped, this opens the
+   * one that has {@code lastName} now, so compare the result's UUID.
+   */
+  public Table reopenTable(String lastName, UUID uuid) {
+    return context.await(() -> reopenTableAsync(lastName, uuid));
+  }
+
+  public CompletableFuture<Table> reopenTableAsync(String lastName, UUID uuid) {
+    return context.openTable(lastName, uuid).thenApply(this::createHandle);
+  }
+
+  private Table createHandle(TableContext table) {
+    return new Table(table, dispatcher, context.getConfig().requestTimeout());
   }
 
   /** Creates and opens a table. Fails with {@link ErrorCode#ALREADY_EXISTS}. */
@@ -92,7 +107,7 @@ public final class Lodestar implements AutoCloseable {
         .createTableAsync(spec)
         .thenCompose(
             info ->
-                openTableAsync(info.name())
+                reopenTableAsync(info.name(), info.uuid())
                     .exceptionally(
                         failure -> {
                           throw describeOpenFailure(info.name(), failure);

@@ -107,7 +107,7 @@ final class RestoreCall {
 
   private CompletableFuture<RestoreTable> addEndOffsets(RestoreTable request, TableInfo source) {
     return context
-        .openTable(source.name())
+        .openTable(source.name(), source.uuid())
         .thenCompose(table -> findEndOffsets(table, source, request.maxTimestampMicros()))
         .handle(
             (offsets, failure) -> {

@@ -17,11 +17,11 @@ public record TableBinding(ClusterAddress cluster, PlannedTable table, RowType r
     return new TableBinding(cluster, table, newRowType);
   }
 
-  /** Connects to the table. Throws if its name now belongs to another one. */
+  /** Connects to the table, even if it was renamed. Throws if it was dropped. */
   public TableConnection connect() {
     Lodestar client = cluster.connect();
     try {
-      Table opened = client.openTable(table.name());
+      Table opened = client.reopenTable(table.name(), table.uuid());
       PlannedTable.checkSameTable(table.name(), table.uuid(), opened.getInfo().uuid());
       return new TableConnection(client, opened, createCodec(opened));
     } catch (RuntimeException e) {

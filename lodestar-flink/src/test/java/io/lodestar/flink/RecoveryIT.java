@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.table.api.TableEnvironment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,35 @@ class RecoveryIT {
     assertThat(flink.waitForFailure(resumeJob(COPY, savepoint))).contains("set 'sink.delete-mode'");
     resumeJob(COPY.replace("(id", "/*+ OPTIONS('sink.delete-mode' = 'row') */ (id"), savepoint);
     cluster.waitForRows("stock_copy", Set.of());
+  }
+
+  @Test
+  void jobFollowsAlteredTablesUntilItsColumnIsDropped() throws Exception {
+    stock.upsertRow(createRow(0, 1));
+    JobID job = startJob(COPY, CHECKPOINTS);
+    cluster.waitForRows("stock_copy", Set.of(createRow(0, 1)));
+
+    TableEnvironment catalog = cluster.createEnvironment(Map.of());
+    for (String change :
+        List.of(
+            "stock RENAME units TO amount",
+            "stock ADD units INT",
+            "stock MODIFY units BIGINT",
+            "stock SET ('replicas' = '2')",
+            "stock RENAME TO shelf",
+            "stock_copy RENAME TO shelf_copy")) {
+      catalog.executeSql("ALTER TABLE " + change);
+    }
+    assertThat(cluster.client.openTable("shelf").getInfo().replicaCount()).isEqualTo(2);
+    stock.upsertRow(createRow(1, 99).withValue("amount", 2));
+    cluster.waitForRows("shelf_copy", Set.of(createRow(0, 1), createRow(1, 2)));
+    flink.failOver();
+    stock.upsertRow(createRow(1, 99).withValue("amount", 3));
+    cluster.waitForRows("shelf_copy", Set.of(createRow(0, 1), createRow(1, 3)));
+
+    catalog.executeSql("ALTER TABLE shelf DROP amount");
+    stock.upsertRow(createRow(2, 99));
+    assertThat(flink.waitForFailure(job)).contains("was dropped");
   }
 
   @Test

@@ -158,6 +158,9 @@ final class ModelRun {
                 // No change has this schema, and no reader has seen it.
                 table.changeSchema(random);
               }
+              if (drawChance(random, 0.2)) {
+                tables.put(seed, table.renameTable(random));
+              }
             });
     if (!succeeded) {
       // The model may no longer describe the table, so every read would fail too.

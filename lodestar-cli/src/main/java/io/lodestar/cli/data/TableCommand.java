@@ -4,6 +4,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /** {@code lodestar table}. */
 @Command(
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
       KeyHorizonCommand.class,
       AddColumnCommand.class,
       AlterTableCommand.class,
+      TableCommand.Rename.class,
       SetOptionsCommand.class,
       RestoreTableCommand.class,
       RestoreListCommands.ListRestorable.class,
@@ -40,6 +42,17 @@ public final class TableCommand {
     @Override
     List<TableInfo> execute(Lodestar client) {
       return List.of(client.openTable(name).getInfo());
+    }
+  }
+
+  @Command(name = "rename", description = "Renames a table. Open handles and streams follow it.")
+  static final class Rename extends NamedTableSubcommand {
+    @Parameters(index = "1", paramLabel = "NEW_NAME", description = "A name that is free.")
+    String newName = "";
+
+    @Override
+    List<TableInfo> execute(Lodestar client) {
+      return List.of(client.getAdmin().renameTable(name, newName));
     }
   }
 }

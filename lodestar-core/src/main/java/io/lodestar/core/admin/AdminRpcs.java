@@ -34,14 +34,23 @@ public final class AdminRpcs {
    *     the controller; use it to open a table or to look for a new column, not after each refusal
    * @param query null to open the table, which returns all buckets of a small table and a few of a
    *     large one
+   * @param tableUuid if a live table has it, selects that one, even if it was renamed
    */
   public record GetRouting(
-      String table, long knownVersion, boolean fresh, @Nullable PlacementQuery query) {
+      String table,
+      long knownVersion,
+      boolean fresh,
+      @Nullable PlacementQuery query,
+      @Nullable UUID tableUuid) {
     private static final int MAX_SMALL_BUCKET_COUNT = 256;
     private static final int SAMPLE_BUCKET_COUNT = 4;
 
     public static GetRouting forOpening(String table) {
-      return new GetRouting(table, 0, /* fresh= */ true, null);
+      return forOpening(table, null);
+    }
+
+    public static GetRouting forOpening(String table, @Nullable UUID tableUuid) {
+      return new GetRouting(table, 0, /* fresh= */ true, null, tableUuid);
     }
 
     /** Returns what to answer, given that the name now belongs to {@code current}. */
@@ -79,7 +88,7 @@ public final class AdminRpcs {
     }
   }
 
-  public record ProbeBucket(UUID tableUuid, long groupId) {}
+  public record ProbeBucket(UUID tableUuid, long groupId, @Nullable String expectedName) {}
 
   /**
    * Resolves a name for an administration call.
@@ -119,6 +128,9 @@ public final class AdminRpcs {
   /** {@code baseVersion} is ignored for an added column, which refers to no existing one. */
   public record AlterColumns(
       UUID requestId, String table, UUID tableUuid, long baseVersion, SchemaChange change) {}
+
+  public record RenameTable(
+      UUID requestId, String table, UUID tableUuid, long baseVersion, String newName) {}
 
   /** Sets the named options and keeps the others. An empty value removes its option. */
   public record SetTableOptions(
@@ -213,6 +225,15 @@ public final class AdminRpcs {
           TableInfo.class,
           Permission.ADMIN,
           AlterColumns::table);
+
+  /** The caller needs the same permission on the new name. */
+  public static final RpcMethod<RenameTable, TableInfo> RENAME_TABLE =
+      RpcMethod.ofTable(
+          "admin.renameTable",
+          RenameTable.class,
+          TableInfo.class,
+          Permission.ADMIN,
+          RenameTable::table);
 
   public static final RpcMethod<SetTableOptions, TableInfo> SET_TABLE_OPTIONS =
       RpcMethod.ofTable(

@@ -95,6 +95,19 @@ public record TableInfo(
         reusesName);
   }
 
+  public TableInfo withName(String newName) {
+    return new TableInfo(
+        id,
+        uuid,
+        newName,
+        schema,
+        bucketCount,
+        replicaCount,
+        options,
+        initialColumnCount,
+        reusesName);
+  }
+
   public TableInfo withReplicaCount(int newCount) {
     return new TableInfo(
         id, uuid, name, schema, bucketCount, newCount, options, initialColumnCount, reusesName);

@@ -200,6 +200,23 @@ final class LodestarCatalog extends TableOnlyCatalog {
         change -> getClient().getAdmin().alterColumns(path.getObjectName(), change));
   }
 
+  @Override
+  public void renameTable(ObjectPath path, String newName, boolean ignoreIfNotExists)
+      throws TableNotExistException, TableAlreadyExistException {
+    try {
+      getClient().getAdmin().renameTable(path.getObjectName(), newName);
+    } catch (LodestarException e) {
+      if (e.getCode() == ErrorCode.ALREADY_EXISTS) {
+        throw new TableAlreadyExistException(
+            getName(), new ObjectPath(path.getDatabaseName(), newName), e);
+      } else if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      } else if (!ignoreIfNotExists) {
+        throw new TableNotExistException(getName(), path, e);
+      }
+    }
+  }
+
   private static SchemaChange toSchemaChange(TableChange change) {
     if (change instanceof TableChange.AddColumn addition && addition.getPosition() == null) {
       return new SchemaChange.AddColumn(toColumn(addition.getColumn()));

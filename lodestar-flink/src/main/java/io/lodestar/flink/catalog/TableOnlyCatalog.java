@@ -73,11 +73,6 @@ abstract class TableOnlyCatalog extends AbstractCatalog {
   }
 
   @Override
-  public void renameTable(ObjectPath path, String newName, boolean ignoreIfNotExists) {
-    throw newUnsupportedException("renaming");
-  }
-
-  @Override
   public void alterTable(ObjectPath path, CatalogBaseTable table, boolean ignoreIfNotExists) {
     throw newUnsupportedException("replacing a definition");
   }

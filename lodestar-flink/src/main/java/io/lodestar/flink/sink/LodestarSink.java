@@ -255,7 +255,7 @@ public final class LodestarSink
 
   private void checkRestoredState(WriterState state, Plan planned) {
     PlannedTable table = binding.table();
-    if (!state.tableName().equals(table.name())
+    if ((!state.tableName().equals(table.name()) && !state.tableUuid().equals(table.uuid()))
         || (state.planFingerprint() != null && state.planFingerprint() != planned.fingerprint())) {
       throw new InvalidJobStateException(
           ("the state of the sink of table '%s' belongs to another plan, or to a bounded job without checkpoints. Restore the"

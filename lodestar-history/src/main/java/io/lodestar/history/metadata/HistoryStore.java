@@ -11,6 +11,7 @@ import io.lodestar.parquet.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -142,7 +143,12 @@ public final class HistoryStore {
 
   /** Deletes a dropped table. Its markers go first, so that a remainder cannot be restored. */
   public void deleteTable(String tableName, UUID tableUuid) {
-    blobs.delete(List.of(getNameObject(tableName, tableUuid)));
+    // A renamed table is also registered under its earlier names.
+    Set<String> nameObjects = new TreeSet<>(Set.of(getNameObject(tableName, tableUuid)));
+    Streams.stream(blobs.list(NAME_DIRECTORY))
+        .filter(name -> name.endsWith("/" + tableUuid))
+        .forEach(nameObjects::add);
+    blobs.delete(List.copyOf(nameObjects));
     unregisterTable(tableUuid);
     blobs.deleteDirectory(getTable(tableUuid).getDirectory());
     deleteTombstone(tableUuid);

@@ -29,7 +29,8 @@ public final class PartialHeads {
     if (linked != null) {
       return !Boolean.parseBoolean(linked);
     }
-    // Before release 0.3.0, such a head has just its source's name and options.
+    // Before release 0.3.0, such a head has just its source's name and options. The comparison
+    // also hides a renamed table from a search for its earlier name.
     return (registeredName != null && !registeredName.equals(head.table().name()))
         || (head.countBorrowedBytes() > 0 && !options.containsKey(TableInfo.RESTORED_OPTION));
   }

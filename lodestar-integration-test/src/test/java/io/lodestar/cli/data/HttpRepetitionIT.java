@@ -7,6 +7,8 @@ import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.ProcessCluster;
 import io.lodestar.testkit.TimedKeys;
@@ -278,6 +280,28 @@ class HttpRepetitionIT {
       for (int id = 0; id < 40; id++) {
         table.upsertRow(Row.of("id", id).withValue("note", "x".repeat(500_000)));
       }
+    }
+  }
+
+  @Test
+  void repetitionGetsItsResultAfterTheTableIsAltered() throws Exception {
+    startCluster(1, "10m");
+    assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+    try (Lodestar client = connectClient()) {
+      var admin = client.getAdmin();
+      admin.widenColumn("items", "total", DataType.BIGINT);
+      assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      admin.renameColumn("items", "total", "sum");
+      assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      assertThat(postWrite("write", "other", INCREMENT)).contains("HTTP/1.1 400", "total");
+      admin.dropColumn("items", "sum");
+      assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      admin.addColumn("items", Column.parse("total INT"));
+      assertThat(postWrite("write", "key", INCREMENT)).contains("\"offset\":0");
+      assertThat(postWrite("write", "new", INCREMENT)).contains("\"offset\":1");
+
+      admin.renameTable("items", "archive");
+      assertThat(postWrite("write", "last", INCREMENT)).contains("HTTP/1.1 404");
     }
   }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.LocalGateway;
 import io.lodestar.launcher.Polling;
@@ -207,6 +208,31 @@ class KafkaGroupIT {
   private static ConsumerGroupDescription describeGroup(Admin admin, String groupId) {
     var groups = admin.describeConsumerGroups(List.of(groupId)).all();
     return groups.toCompletionStage().toCompletableFuture().join().get(groupId);
+  }
+
+  @Test
+  void groupContinuesUnderTheNewNameOfAnAlteredTable() {
+    Table table =
+        fixture.createTable("draft", Schema.parse("id INT, count INT, note STRING", "id"), 1);
+    table.upsertRow(Row.of("id", 1).withValue("count", 1).withValue("note", "first"));
+    var admin = fixture.client.getAdmin();
+    try (var consumer = subscribe("review", "draft")) {
+      pollRecords(consumer, 1);
+      admin.widenColumn("draft", "count", DataType.BIGINT);
+      admin.renameColumn("draft", "count", "total");
+      admin.dropColumn("draft", "note");
+      table.upsertRow(Row.of("id", 2).withValue("total", 1L << 40));
+      assertThat(pollRecords(consumer, 1).getFirst().value().toString())
+          .isEqualTo("{\"id\":2,\"total\":1099511627776}");
+      consumer.commitSync();
+    }
+
+    admin.renameTable("draft", "published");
+    table.upsertRow(Row.of("id", 3));
+    try (var consumer = subscribe("review", "published")) {
+      assertThat(pollRecords(consumer, 1).getFirst().offset()).isEqualTo(2);
+      assertThat(consumer.partitionsFor("draft")).isEmpty();
+    }
   }
 
   private static KafkaConsumer<String, String> subscribe(String groupId, String topic) {

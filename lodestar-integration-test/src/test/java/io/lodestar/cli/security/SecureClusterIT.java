@@ -203,6 +203,8 @@ class SecureClusterIT {
     assertThat(run("outsider", "", "table", "list").getField("name")).containsExactly("scratch_1");
     assertDenied(run("outsider", "", "table", "describe", "orders"), "read");
     assertDenied(run("outsider", "", "table", "drop", "orders", "--yes"), "admin");
+    assertDenied(run("outsider", "", "table", "rename", "orders", "scratch_2"), "admin");
+    assertDenied(run("outsider", "", "table", "rename", "scratch_1", "orders_2"), "admin");
     assertDenied(run("outsider", "", "node", "drain", "1"), "admin");
   }
 

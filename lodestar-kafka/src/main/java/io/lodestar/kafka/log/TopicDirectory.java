@@ -95,7 +95,7 @@ public final class TopicDirectory {
   public TopicLog getTopic(String name, Caller caller) {
     TopicName topic = authorizeTopic(name, caller);
     OpenTable table = tables.get(topic.table());
-    return table == null || table.source().isObsolete()
+    return table == null || table.source().isObsolete() || !table.source().hasName(topic.table())
         ? openTopic(name, caller)
         : table.getLog(topic);
   }

@@ -20,6 +20,7 @@ import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableSource {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration NAME_REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final ReadAhead RANGE_READ_AHEAD = new ReadAhead(2 << 20, 1);
   private static final ReadAhead LIVE_READ_AHEAD = new ReadAhead(8 << 20, 1);
 
@@ -44,15 +46,28 @@ public final class TableSource {
   private final OffsetFinder finder;
   private final Map<Integer, Integer> knownEpochs = new ConcurrentHashMap<>();
 
+  private volatile long lastRefreshNanos;
   private CompletableFuture<?> epochRefresh = CompletableFuture.completedFuture(Map.of());
 
   public TableSource(Table table) {
     context = ClientInternals.getContext(table);
     finder = new OffsetFinder(context);
+    lastRefreshNanos = context.getClient().getLoop().getNanoTime();
   }
 
   public TableInfo getInfo() {
     return context.getInfo();
+  }
+
+  /** Compares the last known name, which is refreshed in the background while this is called. */
+  public boolean hasName(String name) {
+    EventLoop loop = context.getClient().getLoop();
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - lastRefreshNanos >= NAME_REFRESH_INTERVAL.toNanos()) {
+      lastRefreshNanos = nowNanos;
+      loop.execute(context::requestRoutingRefresh);
+    }
+    return getInfo().name().equals(name);
   }
 
   /** Returns whether the table was dropped, or must be opened again for another reason. */

@@ -32,6 +32,15 @@ final class AlterInterface {
         Map.of("replicas", count));
   }
 
+  static void submitName(RandomTable table, Random random, String newName) {
+    submitChange(
+        table,
+        random,
+        admin -> admin.renameTable(table.name(), newName),
+        List.of("table", "rename", table.name(), newName),
+        Map.of("name", newName));
+  }
+
   private static void submitChange(
       RandomTable table,
       Random random,

@@ -133,6 +133,13 @@ public record RandomTable(
         cluster, seed, copyName, copy, operations, schemaChanges, openHandles(cluster, copyName));
   }
 
+  /** Returns this table under a new name, with the handles that were opened under the old one. */
+  public RandomTable renameTable(Random random) {
+    String newName = "Renamed_" + seed + "_" + random.nextInt(Integer.MAX_VALUE);
+    AlterInterface.submitName(this, random, newName);
+    return new RandomTable(cluster, seed, newName, model, operations, schemaChanges, handles);
+  }
+
   /** Sets a short retention until the existing changes have expired. */
   public void expireAllChanges() {
     Admin admin = cluster.getClient(ClientRole.ADMIN).getAdmin();

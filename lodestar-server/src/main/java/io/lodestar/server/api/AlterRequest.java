@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** The body of {@code POST /v1/tables/NAME/alter}, which has exactly one field. */
 final class AlterRequest {
   private static final String FIELD_NAMES =
-      "add_column, drop_column, rename_columns, widen_column or replicas";
+      "add_column, drop_column, rename_columns, widen_column, name or replicas";
 
   private AlterRequest() {}
 
@@ -33,6 +33,7 @@ final class AlterRequest {
     String field = request.fieldNames().next();
     JsonNode value = request.get(field);
     return switch (field) {
+      case "name" -> admin.renameTableAsync(table, getText(field, value));
       case "replicas" -> {
         checkArgument(value.isInt(), "'replicas' must be an integer");
         yield admin.setReplicaCountAsync(table, value.intValue());

@@ -8,6 +8,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,20 +50,25 @@ final class TableCache {
         return request.apply(table);
       } catch (IllegalArgumentException e) {
         // The request may fit the schema of a table that this node does not know yet.
-        return request.apply(openSuccessor(table, e));
+        return request.apply(openSuccessor(name, table, e));
       } catch (LodestarException e) {
         if (e.getCode() != ErrorCode.NOT_FOUND) {
           throw e;
         }
-        return request.apply(openSuccessor(table, e));
+        return request.apply(openSuccessor(name, table, e));
       }
     };
   }
 
-  /** Returns a cached handle, if the node's metadata has the same table and no later schema. */
+  /**
+   * Returns a cached handle, if the node's metadata has the same table under that name, and no
+   * later schema.
+   */
   @Nullable Table findOpenTable(String name) {
     Table cached = tables.get(name);
-    return cached != null && getContext(cached).getFailure() == null && isCurrent(cached.getInfo())
+    return cached != null
+            && getContext(cached).getFailure() == null
+            && isCurrent(cached.getInfo(), name)
         ? cached
         : null;
   }
@@ -72,14 +78,16 @@ final class TableCache {
     return cached != null ? cached : reopenTable(name);
   }
 
-  private boolean isCurrent(TableInfo cached) {
+  private boolean isCurrent(TableInfo cached, String name) {
     var known = metadata.get().findTable(cached.id());
-    return known != null && known.info().schema().getVersion() <= cached.schema().getVersion();
+    return known != null
+        && known.info().name().equals(name)
+        && known.info().schema().getVersion() <= cached.schema().getVersion();
   }
 
-  /** Returns the other table that now has the name of {@code table}, or throws {@code failure}. */
-  private Table openSuccessor(Table table, RuntimeException failure) {
-    Table current = reopenTable(table.getInfo().name());
+  /** Returns the other table that now has {@code name}, or throws {@code failure}. */
+  private Table openSuccessor(String name, Table table, RuntimeException failure) {
+    Table current = reopenTable(name);
     if (current.getInfo().uuid().equals(table.getInfo().uuid())) {
       throw failure;
     }
@@ -88,9 +96,16 @@ final class TableCache {
 
   Table reopenTable(String name) {
     ClusterMetadata current = metadata.get();
-    tables.values().removeIf(table -> current.isTableDropped(table.getInfo().id()));
+    tables.entrySet().removeIf(entry -> isNameFreed(current, entry.getKey(), entry.getValue()));
     Table opened = await(client.get().openTableAsync(name));
     tables.put(name, opened);
     return opened;
+  }
+
+  private static boolean isNameFreed(ClusterMetadata current, String name, Table table) {
+    TableMetadata known = current.findTable(table.getInfo().id());
+    return known == null
+        ? current.isTableDropped(table.getInfo().id())
+        : !known.info().name().equals(name);
   }
 }

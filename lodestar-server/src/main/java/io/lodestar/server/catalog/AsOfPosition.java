@@ -22,7 +22,7 @@ record AsOfPosition(long timestampMicros, long[] endOffsets) {
   static AsOfPosition resolve(Lodestar client, TableInfo table, String time) {
     try {
       Instant instant = Timestamps.parseArgument(time);
-      Table opened = client.openTable(table.name());
+      Table opened = client.reopenTable(table.name(), table.uuid());
       if (!opened.getInfo().uuid().equals(table.uuid())) {
         throw CatalogException.newUnavailable("table " + table.uuid() + " was dropped");
       }

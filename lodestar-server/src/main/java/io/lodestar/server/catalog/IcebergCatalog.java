@@ -317,7 +317,7 @@ public final class IcebergCatalog implements HttpHandler {
 
   private void checkLag(String name, TableInfo table, RangeIndex index) {
     try {
-      TableContext context = getContext(client.get().openTable(table.name()));
+      TableContext context = getContext(client.get().reopenTable(table.name(), table.uuid()));
       if (!context.getInfo().uuid().equals(table.uuid())) {
         throw CatalogException.newUnavailable("table " + table.uuid() + " was dropped");
       }

@@ -1,6 +1,7 @@
 package io.lodestar.server.controller;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,7 +18,9 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.security.Caller;
+import io.lodestar.core.security.Permission;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
@@ -93,6 +96,7 @@ public final class Controller {
                 .dropTable(request, node.controlLoop().getCurrentTimeMicros())
                 .thenCompose(current.dropper()::awaitFences));
     registerRpc(AdminRpcs.ALTER_COLUMNS, this::alterColumns);
+    registerLeaderRpc(AdminRpcs.RENAME_TABLE, this::renameTable);
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
     registerRpc(
         AdminRpcs.SET_TABLE_OPTIONS, (current, request) -> current.tables().setOptions(request));
@@ -146,6 +150,18 @@ public final class Controller {
       ColumnRecovery.checkComplete(current.leadership(), state, request.tableUuid());
     }
     return current.tables().alterColumns(request);
+  }
+
+  private CompletableFuture<TableInfo> renameTable(
+      AdminRpcs.RenameTable request, RpcContext context) {
+    Column.checkName("table", requireNonNullElse(request.newName(), ""));
+    context.checkPermission(Permission.ADMIN, request.newName());
+    Leader current = requireNonNull(leader);
+    // A recorded change of the name tells ColumnRecovery that the table needs no check.
+    if (state.findRequest(request.requestId()).isEmpty()) {
+      ColumnRecovery.checkComplete(current.leadership(), state, request.tableUuid());
+    }
+    return current.tables().renameTable(request);
   }
 
   private CompletableFuture<TableInfo> restoreColumns(Leader current, TableInfo stored) {

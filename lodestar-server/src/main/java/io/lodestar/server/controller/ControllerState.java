@@ -186,11 +186,23 @@ final class ControllerState {
       if (subject != null) {
         changeVersions.recordChange(subject, current.version());
       }
+      recordFreedName(previous, command.request().table(), current.version());
       requests.addRequest(command.request());
     }
     ClusterMetadata before =
         previous != null ? previous : ClusterMetadata.createInitial(current.clusterId(), List.of());
     modules.values().forEach(module -> module.onMetadataChanged(before, current));
+  }
+
+  /** A renaming changes two names, and its request states only the new one. */
+  private void recordFreedName(
+      @Nullable ClusterMetadata previous, @Nullable TableInfo table, long version) {
+    if (previous != null && table != null) {
+      TableMetadata before = previous.tables().get(table.id());
+      if (before != null && !before.info().name().equals(table.name())) {
+        changeVersions.recordChange(ChangeVersions.getNameSubject(before.info().name()), version);
+      }
+    }
   }
 
   /**

@@ -147,6 +147,27 @@ final class TableAdmin {
         table -> table.withSchema(table.schema().withChanges(List.of(request.change()))));
   }
 
+  CompletableFuture<TableInfo> renameTable(AdminRpcs.RenameTable request) {
+    String newName = request.newName();
+    return editTable(
+        "Renamed '" + request.table() + "' to",
+        new AdminRequest(
+            request.requestId(), ChangeVersions.getNameSubject(newName), request.baseVersion()),
+        editor -> {
+          TableInfo table = getLiveTable(editor, request.table(), request.tableUuid());
+          checkArgument(!newName.equals(table.name()), "table '%s' has that name already", newName);
+          TableInfo renamed =
+              table.withName(newName).withReusesName(table.reusesName() || wasNameUsed(newName));
+          checkName(editor.getBase(), renamed);
+          editor.updateTable(renamed);
+          return renamed;
+        });
+  }
+
+  private boolean wasNameUsed(String name) {
+    return modules.stream().anyMatch(module -> module.wasTableDropped(name));
+  }
+
   /** Adds the columns that history or a bucket's log holds, and that a forced recovery forgot. */
   CompletableFuture<TableInfo> restoreColumns(UUID requestId, TableInfo stored) {
     TableMetadata known = leadership.getMetadata().tables().get(stored.id());
@@ -154,7 +175,7 @@ final class TableAdmin {
     return lacksColumns(current, stored)
         ? updateTable(
             new AdminRequest(requestId),
-            editor -> getTable(editor, stored.name(), stored.uuid(), _ -> true),
+            editor -> getTable(editor, current.name(), stored.uuid(), _ -> true),
             table -> lacksColumns(table, stored) ? table.withSchema(stored.schema()) : table)
         : CompletableFuture.completedFuture(current);
   }
@@ -284,8 +305,7 @@ final class TableAdmin {
                 request.bucketCount(),
                 request.replicaCount(),
                 options)
-            .withReusesName(
-                modules.stream().anyMatch(module -> module.wasTableDropped(request.table())));
+            .withReusesName(wasNameUsed(request.table()));
     checkName(metadata, table);
     checkLimits(metadata, table);
     List<NodeInfo> nodes =
@@ -332,6 +352,9 @@ final class TableAdmin {
           suffix);
     }
     for (TableMetadata existing : metadata.tables().values()) {
+      if (existing.info().id() == table.id()) {
+        continue;
+      }
       // SQL engines ignore letter case.
       boolean isTaken =
           existing.holdsName() && existing.info().name().equalsIgnoreCase(table.name());
@@ -411,6 +434,6 @@ final class TableAdmin {
             () ->
                 new RpcException(
                     RpcError.NOT_FOUND,
-                    "table '%s' with UUID %s was dropped".formatted(name, uuid)));
+                    "table '%s' with UUID %s was dropped or renamed".formatted(name, uuid)));
   }
 }

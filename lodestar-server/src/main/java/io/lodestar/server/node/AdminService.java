@@ -87,27 +87,31 @@ final class AdminService {
   private CompletableFuture<TableRouting> getRouting(
       AdminRpcs.GetRouting request, RpcContext context) {
     checkArgument(request.table() != null, "the request names no table");
+    String knownName = resolveName(cache.getMetadata(), request);
+    // The caller may already know of a renaming that this node does not.
     if (!context.caller().canDescribe(request.table())) {
-      context.checkPermission(Permission.READ, request.table());
+      checkDescribable(knownName, context);
     }
     // This node may not have learned of a new table yet, and NOT_FOUND is final for the client.
     boolean outdated =
-        cache.getMetadata().findTable(request.table()) == null
+        cache.getMetadata().findTable(knownName) == null
             || cache.getMetadata().version() < request.knownVersion();
     CompletableFuture<Boolean> refresh =
         request.fresh() || outdated ? refreshMetadata() : completedFuture(false);
     return refresh.thenCompose(
         isCurrent -> {
           ClusterMetadata metadata = cache.getMetadata();
+          String name = resolveName(metadata, request);
+          checkDescribable(name, context);
           boolean hasSeenTable =
               request.knownVersion() > 0 && metadata.version() >= request.knownVersion();
-          if (metadata.findTable(request.table()) == null && !isCurrent && !hasSeenTable) {
+          if (metadata.findTable(name) == null && !isCurrent && !hasSeenTable) {
             throw new RpcException(
                 RpcError.UNAVAILABLE,
                 "node %d knows no table '%s', and cannot reach the controller to confirm that"
                     .formatted(node.self().id(), request.table()));
           }
-          TableMetadata table = metadata.getTable(request.table());
+          TableMetadata table = metadata.getTable(name);
           return completeNodes
               .fetchPlacement(metadata, table, request.getQuery(table.info()))
               .thenApply(
@@ -118,6 +122,24 @@ final class AdminService {
                           placement,
                           request.fresh() && !isCurrent));
         });
+  }
+
+  private static void checkDescribable(String name, RpcContext context) {
+    if (!context.caller().canDescribe(name)) {
+      context.checkPermission(Permission.READ, name);
+    }
+  }
+
+  /** Returns the current name of the live table with the request's UUID, or else the request's. */
+  private static String resolveName(ClusterMetadata metadata, AdminRpcs.GetRouting request) {
+    if (request.tableUuid() != null) {
+      for (TableMetadata table : metadata.tables().values()) {
+        if (table.info().uuid().equals(request.tableUuid()) && !table.isDropped()) {
+          return table.info().name();
+        }
+      }
+    }
+    return request.table();
   }
 
   private AdminRpcs.TableList listTables(

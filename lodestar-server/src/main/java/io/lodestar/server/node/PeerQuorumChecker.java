@@ -76,7 +76,8 @@ final class PeerQuorumChecker {
 
   private CompletableFuture<Empty> probeBucket(
       ClusterMetadata metadata, TableMetadata table, int bucket) {
-    var request = new AdminRpcs.ProbeBucket(table.info().uuid(), table.info().getGroupId(bucket));
+    var request =
+        new AdminRpcs.ProbeBucket(table.info().uuid(), table.info().getGroupId(bucket), null);
     List<CompletableFuture<Empty>> calls = new ArrayList<>();
     for (int nodeId : table.buckets().get(bucket).getHosts()) {
       NodeInfo peer = metadata.findNode(nodeId);

@@ -375,7 +375,10 @@ public final class Shard {
   private CompletableFuture<Empty> probeBucket(AdminRpcs.ProbeBucket request) {
     Bucket bucket = findUndroppedBucket(request.groupId());
     var endOffset = new CompletableFuture<Long>();
-    if (bucket == null || !bucket.getTable().uuid().equals(request.tableUuid())) {
+    if (bucket == null
+        || !bucket.getTable().uuid().equals(request.tableUuid())
+        || (request.expectedName() != null
+            && !request.expectedName().equals(bucket.getTable().name()))) {
       endOffset.complete(Changelog.NOT_LEADER);
     } else {
       bucket.getChangelog().confirmEndOffset(endOffset::complete);

@@ -11,7 +11,9 @@ import io.lodestar.server.controller.ControllerModule;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** The names of all dropped tables. A table that takes one again accepts no bare offsets. */
+/**
+ * The names that drops and renamings freed. A table that takes one again accepts no bare offsets.
+ */
 public final class DroppedNames implements ControllerModule {
   /** Bounds the snapshot. From this count on, every name counts as dropped. */
   private static final int MAX_NAME_COUNT = 50_000;
@@ -38,6 +40,12 @@ public final class DroppedNames implements ControllerModule {
     for (TableMetadata table : current.tables().values()) {
       if (table.isDropped() && names.size() < MAX_NAME_COUNT) {
         names.add(table.info().name());
+      }
+      TableMetadata before = previous.tables().get(table.info().id());
+      if (before != null
+          && !before.info().name().equals(table.info().name())
+          && names.size() < MAX_NAME_COUNT) {
+        names.add(before.info().name());
       }
     }
   }

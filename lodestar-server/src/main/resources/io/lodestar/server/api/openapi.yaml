@@ -56,6 +56,7 @@ paths:
               properties:
                 add_column: {type: string, examples: ["note STRING"]}
                 drop_column: {type: string}
+                name: {type: string, description: The new name of the table.}
                 replicas: {type: integer, minimum: 1, maximum: 7}
                 rename_columns:
                   description: The new names by the current ones. All change at once.

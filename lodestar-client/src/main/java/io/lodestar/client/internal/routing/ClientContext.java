@@ -174,12 +174,18 @@ public final class ClientContext {
 
   /** Fetches a table's current routing. Opening a table again returns the same context. */
   public CompletableFuture<TableContext> openTable(String name) {
-    return failOnClose(new TableOpener(this, name).openTable(), ClientContext::newClosedException);
+    return openTable(name, null);
+  }
+
+  /** Prefers the table with {@code uuid}, which may have another name by now. */
+  public CompletableFuture<TableContext> openTable(String name, @Nullable UUID uuid) {
+    return failOnClose(
+        new TableOpener(this, name, uuid).openTable(), ClientContext::newClosedException);
   }
 
   /** Like {@link #openTable}, for diagnostics: during an outage, it may return a dropped table. */
   public CompletableFuture<TableContext> openUnconfirmedTable(String name) {
-    return fetchRouting(name).thenApplyAsync(this::adoptRouting, loop);
+    return fetchRouting(name, null).thenApplyAsync(this::adoptRouting, loop);
   }
 
   /**
@@ -267,8 +273,8 @@ public final class ClientContext {
     rpc.close();
   }
 
-  CompletableFuture<TableRouting> fetchRouting(String name) {
-    return call(AdminRpcs.GET_ROUTING, AdminRpcs.GetRouting.forOpening(name));
+  CompletableFuture<TableRouting> fetchRouting(String name, @Nullable UUID uuid) {
+    return call(AdminRpcs.GET_ROUTING, AdminRpcs.GetRouting.forOpening(name, uuid));
   }
 
   TableContext adoptRouting(TableRouting routing) {

@@ -9,13 +9,15 @@ import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves a name to the table that holds it. A node without a controller may not know that the
- * name was reused. But a name is free only after every bucket has stopped serving, so any one
- * leader that still serves confirms that node's answer.
+ * name was reused. But a dropped table's name is free only after every bucket has stopped serving,
+ * so any one leader that still serves confirms that node's answer, unless it knows of a renaming.
  */
 final class TableOpener {
   private static final int PROBED_BUCKET_COUNT = 4;
@@ -25,9 +27,11 @@ final class TableOpener {
   private final ClientContext client;
   private final EventLoop loop;
   private final String name;
+  private final @Nullable UUID uuid;
   private final long deadlineNanos;
 
-  TableOpener(ClientContext client, String name) {
+  TableOpener(ClientContext client, String name, @Nullable UUID uuid) {
+    this.uuid = uuid;
     this.client = client;
     this.name = name;
     loop = client.getLoop();
@@ -35,7 +39,7 @@ final class TableOpener {
   }
 
   CompletableFuture<TableContext> openTable() {
-    return client.fetchRouting(name).thenComposeAsync(this::confirmRouting, loop);
+    return client.fetchRouting(name, uuid).thenComposeAsync(this::confirmRouting, loop);
   }
 
   private CompletableFuture<TableContext> confirmRouting(TableRouting routing) {
@@ -59,7 +63,10 @@ final class TableOpener {
     for (int index = 0; index < Math.min(buckets.size(), PROBED_BUCKET_COUNT); index++) {
       int bucket = buckets.get((firstIndex + index) % buckets.size());
       var request =
-          new AdminRpcs.ProbeBucket(table.getInfo().uuid(), table.getInfo().getGroupId(bucket));
+          new AdminRpcs.ProbeBucket(
+              table.getInfo().uuid(),
+              table.getInfo().getGroupId(bucket),
+              uuid == null ? name : null);
       for (int nodeId : table.getReplicas(bucket)) {
         ShardAddress shard = table.getShard(bucket, nodeId);
         probes.add(

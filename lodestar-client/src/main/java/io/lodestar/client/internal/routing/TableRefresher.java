@@ -182,7 +182,11 @@ final class TableRefresher {
 
   private AdminRpcs.GetRouting newRequest(boolean fresh, AdminRpcs.PlacementQuery query) {
     return new AdminRpcs.GetRouting(
-        definition.getInfo().name(), table.getMetadataVersion(), fresh, query);
+        definition.getInfo().name(),
+        table.getMetadataVersion(),
+        fresh,
+        query,
+        definition.getInfo().uuid());
   }
 
   private boolean isSameTable(TableRouting delta) {

@@ -582,9 +582,15 @@ public final class TablePublisher {
     return stored.filter(marker -> !marker.head().equals(published.head()));
   }
 
+  @CanIgnoreReturnValue
+  private Empty registerName(TableInfo definition) {
+    context.getService().getReader().getStore().registerName(definition.name(), definition.uuid());
+    return Empty.INSTANCE;
+  }
+
   /** Returns nothing if the head is lost. */
   private Optional<Commit> loadCommit(Marker marker, TableInfo definition, long nowMicros) {
-    context.getService().getReader().getStore().registerName(definition.name(), definition.uuid());
+    registerName(definition);
     if (marker.sequence() == 0) {
       return Optional.of(new Commit(marker.head(), Head.createEmpty(definition, nowMicros)));
     }
@@ -621,9 +627,16 @@ public final class TablePublisher {
 
   private CompletableFuture<Empty> commitUpdate(
       HistoryUpdate update, int fileCount, long minStamp) {
-    return context
-        .getDistributor()
-        .writeSuccessor(store, table, requireNonNull(marked), update)
+    TableInfo definition = table;
+    Commit parent = requireNonNull(marked);
+    // A head is found only under its own name. The old one stays, for a backup of older markers.
+    CompletableFuture<?> registration =
+        parent.head().table().name().equals(definition.name())
+            ? CompletableFuture.completedFuture(Empty.INSTANCE)
+            : context.runSmallTask(() -> registerName(definition));
+    return registration
+        .thenCompose(
+            _ -> context.getDistributor().writeSuccessor(store, definition, parent, update))
         .thenCompose(
             commit -> {
               var publish =

@@ -333,7 +333,7 @@ class PartialPlacementTest {
   private int countRoutes(int nodeId) {
     var request =
         new AdminRpcs.GetRouting(
-            "stock", 0, /* fresh= */ false, new AdminRpcs.PlacementQuery(1, 0, null));
+            "stock", 0, /* fresh= */ false, new AdminRpcs.PlacementQuery(1, 0, null), null);
     assertThat(getMetadata(nodeId).partial()).isTrue();
     return admin
         .await(getContext(startClient(nodeId)).call(AdminRpcs.GET_ROUTING, request))

@@ -86,6 +86,9 @@ class SchemaChangeSimulationTest {
         int replicaCount = random.nextInt(3, NODE_COUNT + 1);
         scenario.await(scenario.admin.setReplicaCountAsync(scenario.getName(), replicaCount));
       }
+      if (random.nextInt(3) == 0) {
+        scenario.renameTable("items_" + round);
+      }
       scenario.simulation.runFor(Duration.ofMillis(4000 + random.nextInt(1000)));
       scenario.awaitReplicas();
       Stream.generate(() -> stream.nextChange(Duration.ZERO))
@@ -100,8 +103,7 @@ class SchemaChangeSimulationTest {
 
     verifyChanges(liveChanges);
     verifyTable(scenario.table);
-    scenario.await(
-        scenario.admin.restoreTableAsync("copy", scenario.table.getInfo().name(), null, 0));
+    scenario.await(scenario.admin.restoreTableAsync("copy", scenario.getName(), null, 0));
     verifyTable(scenario.await(scenario.client.openTableAsync("copy")));
   }
 

@@ -42,6 +42,7 @@ final class SchemaScenario {
   final Lodestar client;
   final Admin admin;
   final Table table;
+  private String name = TABLE_NAME;
 
   SchemaScenario(
       long seed, int nodeCount, Map<String, String> settings, String columns, int bucketCount) {
@@ -152,7 +153,11 @@ final class SchemaScenario {
   }
 
   String getName() {
-    return table.getInfo().name();
+    return name;
+  }
+
+  void renameTable(String newName) {
+    name = await(admin.renameTableAsync(name, newName)).name();
   }
 
   /** Waits until each bucket has the number of replicas that the table's definition states. */

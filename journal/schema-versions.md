@@ -1,0 +1,38 @@
+# How a stored row identifies its schema
+
+## Problem
+
+Cells have no type tag, and a row states only its number of slots. Drops, renamings and widenings must rewrite nothing, and cost a table that uses none of them nothing for each row.
+
+## Options
+
+| Option | Cost |
+|---|---|
+| A version number in each row | A byte or two in every row, and a new format beside the old one in the log, the index and the wire protocol |
+| A widening appends a second slot for the column | Each read and update must choose between two slots, and Parquet and Iceberg need one field |
+| Every change takes the next column index, as a slot that is always null (chosen) | One bit in later rows for each change, and at most 1,023 versions |
+
+With the chosen one, a row's slot count is its schema version, and a column's index its permanent field id. All released formats already have both, so their tables need no migration.
+Indexes have gaps, so callers iterate `getColumnIndexes()`. Dense indexes with a separate id would have added a mapping to every cell access.
+
+## Decisions
+
+- **Readers convert.** The server sends stored bytes, and `RowReader` widens a row whose slot count precedes a widening. An update converts the row that it changes. Cached lookups need no shard for this.
+- **Operations describe themselves.** They refer to a widened column by the index of the widening, so a prepared or delayed operation stays valid.
+- **A write from before an alteration is refused with `SCHEMA_OUTDATED`,** once for each request batch, and encoded again by name. Accepting it would write the wrong column after a swap of names. The call returns only after every bucket has logged the change, since a leader may be cut off from the controller.
+- **Fingerprints of idempotency keys use a name's first holder and a column's first type,** so a retry is the same request in every version. Audits hash a value in its narrowest type for the same reason.
+- **A renamed table keeps its old registration in the blob store.** A backup saves markers before names, so its head can still have the old name. A head is found only under its own name.
+- **The replica count is only a definition.** The repair planner already moves a group to its size.
+
+## What fits later
+
+A new type is one `TypeCodec` and one cell; a nested type is a sized cell. `ttl` and the erasure of a dropped column are further kinds of `SchemaChange`: merges and compactions can set its cells to null, because no reader or audit depends on them.
+
+## What failed
+
+The model test found that the Python package read Parquet columns by name, and that `lookupRows` did not refresh its schema for an unknown name.
+
+## What remains
+
+- Dropped cells stay in storage, and updates carry them forward.
+- A table's name is not in its buckets' logs, so a node without a controller can resolve a freed name.
