@@ -67,6 +67,11 @@ public final class AsyncReader {
     return Long.bitCount(usedSlotMask);
   }
 
+  /** Returns how many of the pending reads wait for {@link #submitReads}. */
+  public int getUnsubmittedCount() {
+    return Long.bitCount(unsubmittedSlotMask);
+  }
+
   /** Adds {@code tickNanos} to the age of each pending read, and returns the greatest, or 0. */
   public long advanceClock(long tickNanos) {
     long maxNanos = 0;

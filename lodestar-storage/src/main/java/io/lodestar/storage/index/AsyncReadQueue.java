@@ -18,6 +18,7 @@ final class AsyncReadQueue {
   private final EventLoop loop;
   private final IndexEngine engine;
   private final int maxDepth;
+  private final int minBatchSize;
   private final Runnable onDiskUse;
   private final Consumer<ReadQueue.Request> blockingReads;
   private final WaitingReads waiting = new WaitingReads(ArrayDeque::new);
@@ -29,15 +30,20 @@ final class AsyncReadQueue {
   private boolean isUnsupported;
   private boolean isClosed;
 
-  /** {@code blockingReads} receives the requests that cannot run on the loop. */
+  /**
+   * @param minBatchSize fewer reads are submitted only once the earlier ones are complete
+   * @param blockingReads receives the requests that cannot run on the loop
+   */
   AsyncReadQueue(
       EventLoop loop,
       IndexEngine engine,
       int maxDepth,
+      int minBatchSize,
       Runnable onDiskUse,
       Consumer<ReadQueue.Request> blockingReads) {
     this.engine = engine;
     this.maxDepth = Math.min(maxDepth, AsyncReader.MAX_READ_COUNT);
+    this.minBatchSize = minBatchSize;
     this.onDiskUse = onDiskUse;
     this.blockingReads = blockingReads;
     this.loop = loop;
@@ -70,18 +76,14 @@ final class AsyncReadQueue {
     }
   }
 
-  /**
-   * Refills the device's queue first, so that it works while the callbacks run. A submission costs
-   * as much as several reads, so it waits until half of the queue is free.
-   */
+  /** Refills the device's queue first, so that it works while the callbacks run. */
   private void advanceReads() {
     if (reader == null || isClosed) {
       return;
     }
     // If the kernel refuses all reads, no completion follows that would start the others.
     do {
-      int depth = reader.getPendingCount() <= maxDepth / 2 ? maxDepth : 0;
-      while (reader.getPendingCount() < depth && !waiting.isEmpty()) {
+      while (reader.getPendingCount() < maxDepth && !waiting.isEmpty()) {
         ReadQueue.Request request = requireNonNull(waiting.poll());
         if (request.skipIfExpired()) {
           decided.add(request);
@@ -89,7 +91,9 @@ final class AsyncReadQueue {
           engine.startRead(request.getLookup(), reader, isDecided -> endRead(request, isDecided));
         }
       }
-      reader.submitReads();
+      if (reader.getUnsubmittedCount() >= Math.min(minBatchSize, reader.getPendingCount())) {
+        reader.submitReads();
+      }
     } while (reader.getPendingCount() == 0 && !waiting.isEmpty());
     onDiskUse.run();
     while (!decided.isEmpty() && !isClosed) {

@@ -23,6 +23,9 @@ public final class IndexFactory {
    */
   private static final int MAX_WRITE_READ_DEPTH = 32;
 
+  /** A submission costs as much CPU time as several reads, and writes can wait for a batch. */
+  private static final int MIN_WRITE_BATCH_SIZE = MAX_WRITE_READ_DEPTH / 2;
+
   private static final int SCAN_THREAD_COUNT = 4;
 
   private final Environment environment;
@@ -68,6 +71,7 @@ public final class IndexFactory {
               memory.openReadGate(),
               lookupExecutor,
               MAX_LOOKUP_DEPTH,
+              /* minBatchSize= */ 1,
               () -> scheduler.recordForegroundRequest(IoClass.LOOKUP_READ)),
           new ReadQueue(
               loop,
@@ -75,6 +79,7 @@ public final class IndexFactory {
               memory.openReadGate(),
               writeReadExecutor,
               MAX_WRITE_READ_DEPTH,
+              MIN_WRITE_BATCH_SIZE,
               () -> scheduler.recordForegroundRequest(IoClass.WRITE_READ)),
           scanExecutor,
           scheduler);

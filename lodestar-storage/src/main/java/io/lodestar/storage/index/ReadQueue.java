@@ -79,8 +79,8 @@ final class ReadQueue {
   private volatile boolean isClosed;
 
   /**
-   * At most {@code maxDepth} reads are in progress at once. {@code onDiskUse} reports the reads
-   * that bypass {@code executor}.
+   * At most {@code maxDepth} reads are in progress at once. {@link AsyncReadQueue} defines {@code
+   * minBatchSize}. {@code onDiskUse} reports the reads that bypass {@code executor}.
    */
   ReadQueue(
       EventLoop loop,
@@ -88,6 +88,7 @@ final class ReadQueue {
       MemoryGate largeReads,
       Executor executor,
       int maxDepth,
+      int minBatchSize,
       Runnable onDiskUse) {
     this.loop = loop;
     this.engine = engine;
@@ -96,7 +97,12 @@ final class ReadQueue {
     maxWorkerCount = maxDepth;
     asyncReads =
         new AsyncReadQueue(
-            loop, engine, maxDepth, onDiskUse, request -> publishReads(List.of(request)));
+            loop,
+            engine,
+            maxDepth,
+            minBatchSize,
+            onDiskUse,
+            request -> publishReads(List.of(request)));
   }
 
   long getSubmittedCount() {

@@ -109,6 +109,7 @@ final class DelayedReadTest {
             memory.openReadGate(),
             readEnvironment.newBlockingExecutor("read", 1),
             /* maxDepth= */ 16,
+            /* minBatchSize= */ 1,
             () -> {});
     Executor executor = environment.newBlockingExecutor("scan", 1);
     return new CachedShardIndex(environment, engine, memory, reads, reads, executor, scheduler);

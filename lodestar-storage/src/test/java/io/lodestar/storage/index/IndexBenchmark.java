@@ -19,6 +19,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,8 +36,6 @@ import org.HdrHistogram.Histogram;
 final class IndexBenchmark implements BucketIndex.Listener {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int KEY_LENGTH = 16;
-  private static final int MIN_VALUE_LENGTH = 152;
-  private static final int MAX_VALUE_LENGTH = 216;
   private static final long HOT_SET_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final byte UNKNOWN_VERSION = 0;
   private static final int BATCH_SIZE = 64;
@@ -49,7 +48,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
   private final RandomGenerator random = new SplittableRandom();
   private final Histogram latencies = new Histogram(2);
   private final byte[] key = new byte[KEY_LENGTH];
-  private final byte[] value = new byte[MAX_VALUE_LENGTH];
+  private final List<byte[]> values = InventoryValues.generateValues(4096);
   private final Histogram stepDurations = new Histogram(2);
 
   /** By key, the low byte of the last version that this process put. */
@@ -70,7 +69,6 @@ final class IndexBenchmark implements BucketIndex.Listener {
   private IndexBenchmark(EventLoop loop, ShardIndex index) {
     this.loop = loop;
     this.index = index;
-    random.nextBytes(value);
     Arrays.setAll(buckets, bucket -> index.openBucket(GroupIds.of(1, bucket), this));
   }
 
@@ -78,7 +76,9 @@ final class IndexBenchmark implements BucketIndex.Listener {
     var options =
         new IndexOptions(
             Units.parseSize(System.getProperty("memory", "4GiB")),
-            Boolean.getBoolean("direct") ? EngineOptions.DIRECT : EngineOptions.BUFFERED);
+            new EngineOptions(
+                Boolean.getBoolean("direct") ? 0 : Long.MAX_VALUE,
+                !Boolean.getBoolean("uncompressed")));
     try (NettyEnvironment environment = NettyEnvironment.forServer(TransportConfig.DEFAULT)) {
       EventLoop loop = environment.newEventLoop("shard");
       long startNanos = System.nanoTime();
@@ -265,7 +265,8 @@ final class IndexBenchmark implements BucketIndex.Listener {
 
   private static void checkRow(long id, byte expectedVersion, IndexRow actual) {
     checkState(
-        Bytes.getLong(actual.getArray(), actual.getValueOffset()) == id
+        Bytes.getLong(actual.getArray(), actual.getValueOffset() + InventoryValues.WRITE_ID_OFFSET)
+                == hashId(id)
             && (expectedVersion == UNKNOWN_VERSION
                 || expectedVersion == (byte) actual.getVersion()),
         "key %s has an outdated row or that of another key",
@@ -273,9 +274,9 @@ final class IndexBenchmark implements BucketIndex.Listener {
   }
 
   private void putRow(long id) {
-    Bytes.putLong(value, 0, id);
-    int valueLength = random.nextInt(MIN_VALUE_LENGTH, MAX_VALUE_LENGTH);
-    getBucket(id).put(encodeKey(id), 0, KEY_LENGTH, hashId(id), value, 0, valueLength, putCount++);
+    byte[] value = values.get(random.nextInt(values.size()));
+    Bytes.putLong(value, InventoryValues.WRITE_ID_OFFSET, hashId(id));
+    getBucket(id).put(encodeKey(id), 0, KEY_LENGTH, hashId(id), value, 0, value.length, putCount++);
   }
 
   /** Inverts the continuous Zipf distribution, and then scrambles the ranks. */

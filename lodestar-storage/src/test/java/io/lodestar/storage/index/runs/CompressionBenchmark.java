@@ -7,6 +7,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.index.InventoryValues;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -40,7 +41,8 @@ final class CompressionBenchmark {
   private CompressionBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
-    List<byte[]> values = arguments.length == 0 ? generateValues() : readValues(arguments[0]);
+    List<byte[]> values =
+        arguments.length == 0 ? InventoryValues.generateValues(60_000) : readValues(arguments[0]);
     List<byte[]> training = values.subList(0, TRAINING_VALUE_COUNT);
     List<byte[]> rows = values.subList(TRAINING_VALUE_COUNT, values.size());
     byte[] sample = joinValues(training, SAMPLE_LENGTH).getFirst();
@@ -165,30 +167,6 @@ final class CompressionBenchmark {
     List<byte[]> values = new ArrayList<>();
     Files.readAllLines(Path.of(file)).forEach(line -> values.add(line.getBytes(UTF_8)));
     Collections.shuffle(values, new Random(1));
-    return values;
-  }
-
-  private static List<byte[]> generateValues() {
-    var random = new Random(1);
-    String[] words = new String[1024];
-    Arrays.setAll(words, _ -> new String(random.ints(7, 'a', 'z' + 1).toArray(), 0, 7) + " ");
-    List<byte[]> values = new ArrayList<>();
-    for (int i = 0; i < 60_000; i++) {
-      var value = new ByteWriter();
-      value.writeBytes(new byte[] {10, 0, 0});
-      value.writeLong(random.nextLong() >>> 8);
-      value.writeLong(random.nextInt(500));
-      value.writeInt(random.nextInt(50));
-      value.writeLong(random.nextInt(99_999));
-      value.writeInt(random.nextInt(8));
-      value.writeLong(random.nextLong(1_800_000_000_000_000L, 1_830_000_000_000_000L));
-      for (int minLength : new int[] {24, 16, 16, 24}) {
-        var text = new StringBuilder();
-        random.ints(7, 0, words.length).forEach(word -> text.append(words[word]));
-        value.writeString(text.substring(0, minLength + random.nextInt(33)));
-      }
-      values.add(value.toByteArray());
-    }
     return values;
   }
 }
