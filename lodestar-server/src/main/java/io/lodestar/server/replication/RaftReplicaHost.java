@@ -193,7 +193,10 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   boolean isHealthy() {
-    return disk.isHealthy() && !slow && (loopMonitor == null || !loopMonitor.isStalled());
+    return disk.isHealthy()
+        && !slow
+        && (loopMonitor == null || !loopMonitor.isStalled())
+        && (index == null || !index.isLoadingMetadata());
   }
 
   @Override

@@ -221,6 +221,11 @@ final class CachedShardIndex implements ShardIndex {
   }
 
   @Override
+  public boolean isLoadingMetadata() {
+    return engine.isLoadingMetadata();
+  }
+
+  @Override
   public long getWriteReadCount() {
     return writeReads.getSubmittedCount();
   }

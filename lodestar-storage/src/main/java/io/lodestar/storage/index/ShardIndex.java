@@ -42,6 +42,12 @@ public interface ShardIndex {
    */
   long getStallNanos();
 
+  /**
+   * Returns whether the block indexes and filters are still being loaded after the start. Until
+   * then, a miss takes several reads.
+   */
+  boolean isLoadingMetadata();
+
   /** Returns how many disk reads writes have requested since the start. */
   long getWriteReadCount();
 

@@ -204,12 +204,12 @@ final class ModelBucket implements BucketIndex.Listener {
         new BucketIndex.ReadCallback() {
           @Override
           public void onRow(IndexRow row) {
-            pendingReadCount--;
             if (row == null) {
               assertThat(rows.get(key)).as("row of %s", key).isNull();
             } else {
               checkRow(rows.get(key), row);
             }
+            pendingReadCount--;
           }
 
           @Override

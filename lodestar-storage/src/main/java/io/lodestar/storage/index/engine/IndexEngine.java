@@ -111,6 +111,9 @@ public interface IndexEngine extends AutoCloseable {
   /** Sets the outcome of a lookup, as of the commits that have completed or a later one. Blocks. */
   void readRow(RowLookup lookup);
 
+  /** Returns whether lookups still lack the recovered runs' metadata. Does not block. */
+  boolean isLoadingMetadata();
+
   /** Returns whether the files now bypass the page cache, which {@link #startRead} needs. */
   boolean usesDirectIo();
 

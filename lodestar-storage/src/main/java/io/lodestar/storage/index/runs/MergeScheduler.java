@@ -44,6 +44,7 @@ final class MergeScheduler {
   private volatile IndexEngine.CorruptionListener listener = (partition, cause) -> {};
   private volatile boolean isClosed;
   private volatile boolean isIdle;
+  private volatile boolean isLoadingMetadata;
 
   private volatile LongConsumer stepListener = _ -> {};
 
@@ -73,7 +74,13 @@ final class MergeScheduler {
 
   void start(IndexEngine.CorruptionListener corruptionListener) {
     listener = corruptionListener;
+    isLoadingMetadata = !catalog.getPartitions().isEmpty();
     schedulePlanning();
+  }
+
+  /** Returns whether the first planning has yet to load the recovered runs' metadata. */
+  boolean isLoadingMetadata() {
+    return isLoadingMetadata;
   }
 
   long getMergedBytes() {
@@ -108,6 +115,7 @@ final class MergeScheduler {
     List<MetadataLoad> loads = new ArrayList<>(blockIndexes.rebalance(catalog.getPartitions()));
     loads.addAll(filters.rebalance(catalog.getPartitions()));
     MetadataLoad.runAll(loads, this::reportCorruption);
+    isLoadingMetadata = false;
     compressors.removeDroppedTables(catalog.getPartitions());
     // The partitions with the most runs are the ones that slow reads and stall writes.
     List<Map.Entry<RunPartition, List<Run>>> candidates = new ArrayList<>();

@@ -159,6 +159,11 @@ public final class RunEngine implements IndexEngine {
   }
 
   @Override
+  public boolean isLoadingMetadata() {
+    return merges.isLoadingMetadata();
+  }
+
+  @Override
   public boolean usesDirectIo() {
     return directory.usesDirectIo();
   }

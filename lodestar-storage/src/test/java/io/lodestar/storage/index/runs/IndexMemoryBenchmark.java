@@ -91,7 +91,13 @@ final class IndexMemoryBenchmark {
   private void openEngine(double heapPerKey) throws IOException {
     budget = new MemoryBudget((long) (BUDGET_SHARE * heapPerKey * keyCount));
     memory = new IndexMemory(budget, 1, Long.MAX_VALUE);
-    engine = new RunEngine(environment, scheduler, directory, memory, EngineOptions.BUFFERED);
+    engine =
+        new RunEngine(
+            environment,
+            scheduler,
+            directory,
+            memory,
+            new EngineOptions(Long.MAX_VALUE, /* compressesValues= */ false));
     partitions.clear();
     engine
         .recoverBuckets((_, cause) -> environment.halt("corruption", cause))

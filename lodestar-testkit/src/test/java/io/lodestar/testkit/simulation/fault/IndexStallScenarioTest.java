@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
@@ -77,6 +78,38 @@ class IndexStallScenarioTest {
     }
 
     scenario.await(fault);
+    scenario.verify();
+  }
+
+  @Test
+  void restartedNodeTakesNoLeadershipUntilItsFiltersAreLoaded() {
+    writeRows();
+    SimulatedNode node = scenario.awaitLeader();
+    node.stopGracefully();
+    scenario.cluster.pollUntil("the node has stopped", () -> !node.isRunning());
+    var trigger = new CompletableFuture<Boolean>();
+    node.setDiskFault(
+        (_, _) -> {
+          if (!trigger.isDone() && isLoadingMetadata()) {
+            trigger.complete(true);
+          }
+        });
+    var fault =
+        trigger.thenRun(
+            () -> {
+              for (int i = 0; i < 50; i++) {
+                SimulatedNode leader = scenario.awaitLeader();
+                assertThat(leader).isNotEqualTo(node);
+                scenario.getReplica(leader).transferLeadership(node.getId());
+                scenario.runMillis(100);
+              }
+              assertThat(node.listBuckets()).isNotEmpty().allMatch(Bucket::isReady);
+            });
+
+    node.start();
+
+    scenario.await(fault);
+    scenario.makeLeader(node);
     scenario.verify();
   }
 
@@ -199,6 +232,11 @@ class IndexStallScenarioTest {
     assertThat(scenario.awaitLeader()).isNotEqualTo(node);
     assertThat(scenario.measureWrite()).isLessThan(Duration.ofSeconds(1));
     assertThat(isStallReported()).isTrue();
+  }
+
+  private static boolean isLoadingMetadata() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith("MetadataLoad")));
   }
 
   private boolean isStallReported() {
