@@ -8,6 +8,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Row;
+import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.WriteCallback;
@@ -21,7 +22,9 @@ import io.lodestar.launcher.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -126,6 +129,8 @@ class LargeReplicaBenchmark {
               (System.nanoTime() - startNanos) / 1e9);
           runLoad("first " + SECONDS + " s", table, SECONDS);
           runLoad("next " + SECONDS + " s", table, SECONDS);
+          measureMultiGets(table, /* firstId= */ 0);
+          measureMultiGets(table, /* firstId= */ ROW_COUNT);
           fillWal(table);
         }
         Path status = Path.of("/proc", cluster.getProcessIds().get(1).toString(), "status");
@@ -180,6 +185,30 @@ class LargeReplicaBenchmark {
         lookupLatencies.getValueAtPercentile(99) / 1e6,
         lookupLatencies.getValueAtPercentile(99.9) / 1e6,
         writeLatencies.getValueAtPercentile(99) / 1e6);
+  }
+
+  /** Times calls with uniformly random keys, which are absent from {@link #ROW_COUNT} on. */
+  private void measureMultiGets(Table table, long firstId) {
+    for (int keyCount : new int[] {1, 100, 1000}) {
+      var latencies = new Histogram(2);
+      for (int i = 0; i < 200; i++) {
+        long[] ids = random.longs(keyCount, firstId, firstId + ROW_COUNT).toArray();
+        List<Row> keys = Arrays.stream(ids).mapToObj(id -> Row.of("id", id)).toList();
+        long startNanos = System.nanoTime();
+        List<Optional<StoredRow>> rows = table.lookupRows(keys);
+        latencies.recordValue(System.nanoTime() - startNanos);
+        for (int key = 0; key < keyCount; key++) {
+          assertThat(rows.get(key).map(row -> row.row().getValue("check")).orElse(null))
+              .isEqualTo(ids[key] < ROW_COUNT ? ~ids[key] : null);
+        }
+      }
+      System.out.printf(
+          "%d %s keys per call: p50 %.2f, p99 %.2f ms%n",
+          keyCount,
+          firstId < ROW_COUNT ? "present" : "absent",
+          latencies.getValueAtPercentile(50) / 1e6,
+          latencies.getValueAtPercentile(99) / 1e6);
+    }
   }
 
   private void fillWal(Table table) {

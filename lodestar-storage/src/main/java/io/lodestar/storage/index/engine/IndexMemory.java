@@ -23,6 +23,7 @@ public final class IndexMemory {
   private final MemoryBudget budget;
   private final int shardCount;
   private final long maxCacheBytes;
+  private final long maxMetadataBytes;
   private final MemoryAccount blockIndexes;
   private final MemoryAccount writeBuffers;
   private final MemoryAccount filters;
@@ -31,16 +32,17 @@ public final class IndexMemory {
   private long reportedCacheBytes;
 
   /**
-   * Of {@code maxBytes}, the row cache may take 7/8 and the filters 1/8. Block indexes may take
-   * another 1/8.
+   * Of {@code maxBytes}, the row cache may take 7/8. Block indexes and filters may take another 1/4
+   * together, and the block indexes half of that.
    */
   public IndexMemory(MemoryBudget budget, int shardCount, long maxBytes) {
     this.budget = budget;
     this.shardCount = shardCount;
     maxCacheBytes = Math.clamp(maxBytes - maxBytes / 8, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
-    blockIndexes = budget.openAccount(MemoryPool.BLOCK_INDEXES, shardCount, maxBytes / 8);
+    maxMetadataBytes = maxBytes / 4;
+    blockIndexes = budget.openAccount(MemoryPool.BLOCK_INDEXES, shardCount, maxMetadataBytes / 2);
     writeBuffers = budget.openAccount(MemoryPool.WRITE_BUFFERS, shardCount);
-    filters = budget.openAccount(MemoryPool.FILTERS, shardCount, maxBytes / 8);
+    filters = budget.openAccount(MemoryPool.FILTERS, shardCount, maxMetadataBytes);
     rows = budget.openAccount(MemoryPool.ROWS, shardCount);
     snapshotRows = budget.openAccount(MemoryPool.SNAPSHOT_ROWS, shardCount);
   }
@@ -56,6 +58,11 @@ public final class IndexMemory {
 
   public MemoryAccount getFilters() {
     return filters;
+  }
+
+  /** Returns the limit of {@link #getFilters} at the block indexes' current size. */
+  public long getFilterLimitBytes() {
+    return Math.clamp(maxMetadataBytes - blockIndexes.getUsedBytes(), 0, filters.getLimitBytes());
   }
 
   public MemoryGate openReadGate() {

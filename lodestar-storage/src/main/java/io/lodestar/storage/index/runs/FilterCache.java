@@ -1,6 +1,6 @@
 package io.lodestar.storage.index.runs;
 
-import io.lodestar.core.memory.MemoryAccount;
+import io.lodestar.storage.index.engine.IndexMemory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -64,12 +64,12 @@ final class FilterCache {
     }
   }
 
-  private final MemoryAccount memory;
+  private final IndexMemory memory;
 
   /** Whether a run other than a base lacks part of its filter. */
   private volatile boolean isShortOfMemory;
 
-  FilterCache(MemoryAccount memory) {
+  FilterCache(IndexMemory memory) {
     this.memory = memory;
   }
 
@@ -78,7 +78,7 @@ final class FilterCache {
     List<Run> runs = partition.getRuns();
     long baseRowCount = partition.isStaged() ? 0 : RunLists.countRows(RunLists.getBase(runs));
     int bitsPerKey = 2 * rowCount > baseRowCount ? 10 : 16 * rowCount > baseRowCount ? 16 : 24;
-    long maxWordCount = Math.min(memory.getLimitBytes() / Long.BYTES, 1 << 30);
+    long maxWordCount = Math.min(memory.getFilterLimitBytes() / Long.BYTES, 1 << 30);
     long wordCount = Math.min(Math.ceilDiv(rowCount * bitsPerKey, Long.SIZE), maxWordCount);
     // The filter of a large base would take much memory while it is built, and then be evicted.
     boolean isUseless =
@@ -104,7 +104,7 @@ final class FilterCache {
     isShortOfMemory = plans.stream().anyMatch(plan -> !plan.isBase && plan.foldCount > 0);
     plans.forEach(plan -> plan.run.shrinkFilter(plan.foldCount));
     // Before the loads, so that the row cache starts to free memory for them.
-    memory.reportUsage(plans.stream().mapToLong(Plan::getByteCount).sum());
+    memory.getFilters().reportUsage(plans.stream().mapToLong(Plan::getByteCount).sum());
     return plans.stream()
         .filter(plan -> plan.foldCount < plan.run.getFilterFoldCount())
         .map(
@@ -118,9 +118,10 @@ final class FilterCache {
   }
 
   private void shrinkPlans(List<Plan> plans) {
-    long excessBytes = plans.stream().mapToLong(Plan::getByteCount).sum() - memory.getLimitBytes();
+    long excessBytes =
+        plans.stream().mapToLong(Plan::getByteCount).sum() - memory.getFilterLimitBytes();
     // The upper half of the account saves more reads as row cache than as filters of bases.
-    long upperHalfBytes = memory.getLimitBytes() / 2;
+    long upperHalfBytes = memory.getFilterLimitBytes() / 2;
     if (excessBytes + upperHalfBytes <= 0) {
       return;
     }

@@ -73,7 +73,7 @@ public final class RunEngine implements IndexEngine {
     catalog = new RunCatalog(environment, disk, path, calls);
     compressors = new TableCompressors(options.compressesValues());
     var blockIndexes = new BlockIndexCache(memory.getBlockIndexes());
-    filters = new FilterCache(memory.getFilters());
+    filters = new FilterCache(memory);
     merges = new MergeScheduler(scheduler, directory, catalog, blockIndexes, filters, compressors);
     stagingContext =
         new RunStagingArea.Context(
