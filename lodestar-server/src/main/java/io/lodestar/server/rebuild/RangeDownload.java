@@ -2,8 +2,10 @@ package io.lodestar.server.rebuild;
 
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea.StagedRange;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ final class RangeDownload {
 
   /** The last frame, if all frames so far are written. */
   private TransferFrames.@Nullable Rows writtenRows;
+
+  /** Those of the first frame, which encode the values of all. */
+  private @Nullable SymbolTable symbols;
 
   RangeDownload(RebuildContext context, TransferFrames.Request request, RangeSink.Writer writer) {
     this.context = context;
@@ -39,9 +44,11 @@ final class RangeDownload {
   }
 
   private CompletableFuture<Empty> writeRows(TransferFrames.Rows rows) {
+    symbols = writtenRows == null ? rows.symbols() : symbols;
     writtenRows = null;
+    RowBatch batch = rows.rows();
     return writer
-        .appendRows(rows.rows())
+        .appendRows(new RowBatch(batch.getArray(), batch.getOffset(), batch.getLength(), symbols))
         .thenCompose(
             _ -> {
               writtenRows = rows;

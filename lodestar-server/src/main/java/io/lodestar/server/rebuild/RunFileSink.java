@@ -84,7 +84,7 @@ final class RunFileSink implements RangeSink {
 
     @Override
     public CompletableFuture<Empty> appendRows(RowBatch rows) {
-      return submitRequest(() -> output.appendRows(rows.iterateRows()));
+      return submitRequest(() -> output.appendRows(rows.iterateRows(), rows.getSymbols()));
     }
 
     @Override

@@ -12,13 +12,15 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.SymbolTable;
+import org.jspecify.annotations.Nullable;
 
 /** The messages with which a replica copies key ranges of a peer's index. */
 final class TransferFrames {
   /** How many frames of rows may be on their way, so that reading, sending and storing overlap. */
   static final int WINDOW_SIZE = 4;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Fails unless the peer has a ready index of that log. */
   static final RpcMethod<LogIdentity, IndexDescription> DESCRIBE_INDEX =
@@ -72,14 +74,25 @@ final class TransferFrames {
 
   /**
    * All rows from the end of the previous frame up to {@code nextSortKey}, as of {@code endOffset}.
+   *
+   * @param symbols only in a range's first frame, and only if its values are compressed
    */
-  record Rows(long endOffset, boolean isLast, long nextSortKey, RowBatch rows) {
+  record Rows(
+      long endOffset,
+      boolean isLast,
+      long nextSortKey,
+      @Nullable SymbolTable symbols,
+      RowBatch rows) {
     ByteWriter encode() {
       ByteWriter frame = new ByteWriter(rows.getLength() + 32);
       frame.writeByte(FrameType.TRANSFER_ROWS);
       frame.writeVarLong(endOffset);
       frame.writeBoolean(isLast);
       frame.writeLong(nextSortKey);
+      frame.writeBoolean(symbols != null);
+      if (symbols != null) {
+        symbols.write(frame);
+      }
       frame.writeBytes(rows.getArray(), rows.getOffset(), rows.getLength());
       frame.writeInt(Checksums.computeCrc32c(frame.getArray(), 0, frame.getLength()));
       return frame;
@@ -116,6 +129,7 @@ final class TransferFrames {
         input.readVarLong(),
         input.readBoolean(),
         input.readLong(),
+        input.readBoolean() ? SymbolTable.read(input) : null,
         new RowBatch(frame, input.getPosition(), input.getRemaining()));
   }
 }

@@ -19,6 +19,7 @@ import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexCursor;
 import io.lodestar.storage.index.IndexRow;
 import io.lodestar.storage.index.RowBatch;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,7 @@ final class TransferServer implements FrameHandler {
     private long endOffset;
     private int creditCount;
     private boolean isReading;
+    private boolean hasSentFrame;
 
     Transfer(Connection connection) {
       this.connection = connection;
@@ -156,6 +158,7 @@ final class TransferServer implements FrameHandler {
         cursor = index.openPeerSnapshot(request.range());
         endOffset = getEndOffset(request.log());
         creditCount = TransferFrames.WINDOW_SIZE;
+        hasSentFrame = false;
         readNextBatch();
       }
     }
@@ -193,7 +196,10 @@ final class TransferServer implements FrameHandler {
         // Rows follow a batch that is not the last, so this overflows only where it is unused.
         nextSortKey = row.getSortKey() + 1;
       }
-      ByteWriter frame = new TransferFrames.Rows(endOffset, isLast, nextSortKey, rows).encode();
+      SymbolTable symbols = hasSentFrame ? null : rows.getSymbols();
+      hasSentFrame = true;
+      ByteWriter frame =
+          new TransferFrames.Rows(endOffset, isLast, nextSortKey, symbols, rows).encode();
       service
           .getSendThrottle()
           .acquireBytes(shard.getLoop(), frame.getLength())

@@ -164,7 +164,10 @@ public interface BucketIndex {
 
   IndexCursor openSnapshot(KeyRange range);
 
-  /** Like {@link #openSnapshot}, with more of the disk's time, because a replica waits for it. */
+  /**
+   * Like {@link #openSnapshot}, with more of the disk's time, because a replica waits for it. The
+   * values may be compressed; see {@link RowBatch#getSymbols}.
+   */
   IndexCursor openPeerSnapshot(KeyRange range);
 
   /** Returns the bucket's staging area, which outlives {@link #clear} and restarts. */

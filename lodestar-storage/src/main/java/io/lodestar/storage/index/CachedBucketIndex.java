@@ -199,7 +199,7 @@ final class CachedBucketIndex implements BucketIndex {
   @Override
   public void putAll(RowBatch rows) {
     IndexRow row = new IndexRow();
-    while (rows.readRow(row)) {
+    for (RowBatch plainRows = rows.decodeValues(); plainRows.readRow(row); ) {
       addPut(
           row.getSortKey(),
           row.getVersion(),

@@ -1,8 +1,11 @@
 package io.lodestar.storage.index;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.SymbolTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive encoded rows in a range of an array, with a read position. Safe to pass to a thread.
@@ -11,9 +14,16 @@ public final class RowBatch {
   private final byte[] array;
   private final int offset;
   private final int length;
+  private final @Nullable SymbolTable symbols;
   private int position;
 
   public RowBatch(byte[] array, int offset, int length) {
+    this(array, offset, length, /* symbols= */ null);
+  }
+
+  /** If {@code symbols} is not null, it encodes the values. */
+  public RowBatch(byte[] array, int offset, int length, @Nullable SymbolTable symbols) {
+    this.symbols = symbols;
     this.array = array;
     this.offset = offset;
     this.length = length;
@@ -30,6 +40,23 @@ public final class RowBatch {
 
   public int getLength() {
     return length;
+  }
+
+  public @Nullable SymbolTable getSymbols() {
+    return symbols;
+  }
+
+  /** Returns the remaining rows with plain values. */
+  public RowBatch decodeValues() {
+    if (symbols == null) {
+      return this;
+    }
+    var output = new ByteWriter(2 * length);
+    IndexRow row = new IndexRow();
+    for (int rowOffset = position; readRow(row); rowOffset = position) {
+      symbols.decodeRow(array, rowOffset, output);
+    }
+    return new RowBatch(output.getArray(), 0, output.getLength());
   }
 
   /** Returns the remaining rows, which must be sorted. */

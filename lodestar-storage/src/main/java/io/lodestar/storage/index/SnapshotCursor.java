@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.MergingIterator;
 import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +38,9 @@ final class SnapshotCursor implements IndexCursor {
   /** A batch with the slack of its buffer, and the blocks of a few runs. */
   private static final int SCAN_MEMORY_BYTES = 2 << 20;
 
+  /** A shorter copy is not worth the 32 KiB of a symbol table. */
+  private static final int MIN_COMPRESSED_COPY_LENGTH = 1 << 20;
+
   private final CachedShardIndex shard;
   private final CachedBucketIndex bucket;
   private final IndexEngine.Partition partition;
@@ -44,6 +49,9 @@ final class SnapshotCursor implements IndexCursor {
   private final long maxSortKey;
   private final byte[] prefix;
   private final Purpose purpose;
+
+  /** If not null, the values are returned as these symbols encode them. */
+  private final @Nullable SymbolTable symbols;
 
   /** Used by one task at a time. */
   private RowIterator rows;
@@ -76,7 +84,12 @@ final class SnapshotCursor implements IndexCursor {
     this.prefix = prefix;
     partition = bucket.getPartition();
     invalidationCountAtStart = bucket.getInvalidationCount();
-    rows = partition.openIterator(minSortKey, maxSortKey);
+    boolean isLongCopy =
+        purpose == Purpose.PEER_COPY
+            && new KeyRange(minSortKey, maxSortKey).getFraction() * (double) partition.getRowBytes()
+                >= MIN_COMPRESSED_COPY_LENGTH;
+    symbols = isLongCopy ? partition.getMainSymbols() : null;
+    rows = partition.openIterator(minSortKey, maxSortKey, symbols);
   }
 
   void start(List<DirtyRows.Snapshot> newestFirst) {
@@ -230,7 +243,8 @@ final class SnapshotCursor implements IndexCursor {
         bucket.recordSkippedRows(skippedRowCount);
       }
       skippedRowCount = 0;
-      receiver.onBatch(new RowBatch(output.getArray(), 0, output.getLength()), !hasPendingRow);
+      receiver.onBatch(
+          new RowBatch(output.getArray(), 0, output.getLength(), symbols), !hasPendingRow);
     } else {
       receiver.onFailure(failure);
     }
@@ -244,7 +258,11 @@ final class SnapshotCursor implements IndexCursor {
       } else if (segments.getLast().getLength() + source.getLength() > COPY_SEGMENT_LENGTH) {
         segments.add(new ByteWriter(COPY_SEGMENT_LENGTH));
       }
-      segments.getLast().writeBytes(source.getArray(), source.getOffset(), source.getLength());
+      if (symbols == null) {
+        segments.getLast().writeBytes(source.getArray(), source.getOffset(), source.getLength());
+      } else {
+        symbols.encodeRow(source.getArray(), source.getOffset(), segments.getLast());
+      }
       copiedBytes += source.getLength();
     }
     return new RowIterator() {

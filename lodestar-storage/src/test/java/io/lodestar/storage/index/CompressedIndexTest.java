@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.index.ModelBucket.RowKey;
 import io.lodestar.storage.index.engine.EngineOptions;
+import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.StagingArea;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares an index of compressible rows with a model, while its symbol tables change. */
@@ -89,6 +92,46 @@ final class CompressedIndexTest {
     checkAllRows(harness, buckets);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void copiesCompressedRowsToPeer(boolean stagesRanges, boolean peerCompresses) throws IOException {
+    rewriteRows(1);
+    ModelBucket source = buckets.getFirst();
+    fillBuckets(harness, List.of(source), 3 * ROW_COUNT);
+    source.putRow(new RowKey(1, 1), 500);
+    source.putRow(new RowKey(2, 2), 0);
+    source.deleteRow(new RowKey(3, 3));
+    var peerDisk = new MemoryDisk();
+    var options = new IndexOptions(MEMORY_BYTES, new EngineOptions(Long.MAX_VALUE, peerCompresses));
+    var peer = new IndexHarness(peerDisk, Path.of("/index"), options, random);
+    ModelBucket target = openBuckets(peer, 1).getFirst();
+
+    for (KeyRange range :
+        List.of(new KeyRange(Long.MIN_VALUE, 0), new KeyRange(1, Long.MAX_VALUE))) {
+      RowBatch rows = readPeerSnapshot(source, range);
+      assertThat(rows.getSymbols()).isNotNull();
+      if (stagesRanges) {
+        try (StagingArea.RangeWriter writer = target.index.getStagingArea().openWriter(0, 0)) {
+          writer.appendRows(rows.iterateRows(), rows.getSymbols());
+          writer.commit(range, new byte[0]);
+        }
+      } else {
+        target.index.putAll(rows);
+      }
+    }
+    if (stagesRanges) {
+      assertThat(listSymbolFiles(peerDisk)).hasSize(peerCompresses ? 1 : 0);
+      target.index.installSnapshot(() -> {});
+    }
+    target.rows.putAll(source.rows);
+    peer.flush();
+    peerDisk.losePower(random);
+    peer.open();
+    target.recover(peer.getIndex(), /* mayBeLost= */ false);
+    assertThat(target.rows).isEqualTo(source.rows);
+    checkAllRows(peer, List.of(target));
+  }
+
   @Test
   void survivesPowerLossAtEveryOperationOfFlushesThatChangeTheSymbols() throws IOException {
     boolean isComplete = false;
@@ -142,7 +185,32 @@ final class CompressedIndexTest {
     buckets.forEach(bucket -> bucket.recover(harness.getIndex(), mayBeLost));
   }
 
+  private RowBatch readPeerSnapshot(ModelBucket source, KeyRange range) {
+    List<RowBatch> batches = new ArrayList<>();
+    try (IndexCursor cursor = source.index.openPeerSnapshot(range)) {
+      cursor.readBatch(
+          Integer.MAX_VALUE,
+          new IndexCursor.Callback() {
+            @Override
+            public void onBatch(RowBatch rows, boolean isLast) {
+              batches.add(rows);
+            }
+
+            @Override
+            public void onFailure(Throwable cause) {
+              throw new AssertionError(cause);
+            }
+          });
+      harness.getEnvironment().runOneSecond();
+    }
+    return batches.getFirst();
+  }
+
   private List<Path> listSymbolFiles() throws IOException {
+    return listSymbolFiles(disk);
+  }
+
+  private static List<Path> listSymbolFiles(MemoryDisk disk) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path file : disk.listAllFiles()) {
       if (disk.readFile(file).length == SYMBOL_FILE_LENGTH) {

@@ -153,7 +153,9 @@ final class ModelBucket implements BucketIndex.Listener {
             });
     try (StagingArea.RangeWriter writer =
         index.getStagingArea().openWriter(source.size(), output.getLength())) {
-      writer.appendRows(new RowBatch(output.getArray(), 0, output.getLength()).iterateRows());
+      writer.appendRows(
+          new RowBatch(output.getArray(), 0, output.getLength()).iterateRows(),
+          /* symbols= */ null);
       writer.commit(range, new byte[] {7});
     }
   }

@@ -50,6 +50,8 @@ final class RebuildTest {
   /** The rows of one shop have adjacent sort keys. */
   private int shopCount = 5;
 
+  private int noteLength = 8000;
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void fillsEmptyReplicaFromHistory(long seed) {
@@ -173,6 +175,19 @@ final class RebuildTest {
     cluster.pollUntil(
         "the copy ends", () -> hasCopiedIndex() && getBucket(follower).getEndOffset() > endOffset);
     follower.getDisk().setCapacityBytes(Long.MAX_VALUE);
+    verifyRebuild();
+  }
+
+  /** At the configured rate, the 16 MB of plain rows would take a minute. */
+  @Test
+  void copiesCompressedRangesAcrossPowerLoss() {
+    noteLength = 40_000;
+    startPeerCopy(1);
+    simulation.runFor(Duration.ofSeconds(5));
+    follower.cutPower(false);
+    follower.start();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(hasCopiedIndex()).isTrue();
     verifyRebuild();
   }
 
@@ -375,9 +390,10 @@ final class RebuildTest {
     return file;
   }
 
+  /** A compressed range of half-deleted rows has about 80 kB, and a symbol table 33 kB. */
   private static List<Path> listLargeRunFiles(SimulatedNode node) {
     return node.getDisk().listAllFiles().stream()
-        .filter(file -> file.toString().endsWith(".run") && getFileSize(node, file) > 100_000)
+        .filter(file -> file.toString().endsWith(".run") && getFileSize(node, file) > 40_000)
         .sorted()
         .toList();
   }
@@ -420,7 +436,7 @@ final class RebuildTest {
               kinds.apply(item),
               new ItemKey(1000 + item % shopCount, item),
               item,
-              "x".repeat(8000)));
+              "x".repeat(noteLength)));
     }
     cluster.pollUntil("the large rows are written", () -> client.getPendingCount() == 0);
   }

@@ -37,7 +37,15 @@ public interface IndexEngine extends AutoCloseable {
      * Returns the rows and tombstones in an inclusive range of sort keys, as of now. This call does
      * not block, but the iterator's methods do.
      */
-    RowIterator openIterator(long minSortKey, long maxSortKey);
+    default RowIterator openIterator(long minSortKey, long maxSortKey) {
+      return openIterator(minSortKey, maxSortKey, /* symbols= */ null);
+    }
+
+    /** The same, with the values encoded by {@code symbols} unless that is null. */
+    RowIterator openIterator(long minSortKey, long maxSortKey, @Nullable SymbolTable symbols);
+
+    /** Returns the symbols of the largest run, or null if it is not compressed. */
+    @Nullable SymbolTable getMainSymbols();
   }
 
   /** Receives, on any thread, the corruption that an engine finds outside of a read. */

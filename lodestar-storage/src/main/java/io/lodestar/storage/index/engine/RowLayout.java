@@ -78,6 +78,10 @@ public final class RowLayout {
     return Bytes.getInt(array, offset + VALUE_LENGTH_OFFSET);
   }
 
+  static void setValueLength(byte[] array, int offset, int length) {
+    Bytes.putInt(array, offset + VALUE_LENGTH_OFFSET, length);
+  }
+
   /** Returns the length of the whole row, header included. */
   public static int getLength(byte[] array, int offset) {
     return HEADER_LENGTH + getKeyLength(array, offset) + getValueLength(array, offset);

@@ -2,6 +2,7 @@ package io.lodestar.storage.index.engine;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Snapshots of disjoint key ranges of one bucket, which survive restarts but are invisible to reads
@@ -15,8 +16,10 @@ public interface StagingArea {
   interface RangeWriter extends AutoCloseable {
     /**
      * Appends rows that follow the earlier ones. After an exception, the writer can only be closed.
+     *
+     * @param symbols those that encode the values, or null; the same in every call
      */
-    void appendRows(RowIterator rows) throws IOException;
+    void appendRows(RowIterator rows, @Nullable SymbolTable symbols) throws IOException;
 
     /** Durably adds the appended rows to the area, as all rows of {@code range}. */
     void commit(KeyRange range, byte[] tag) throws IOException;

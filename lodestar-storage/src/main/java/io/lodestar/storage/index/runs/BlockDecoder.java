@@ -3,6 +3,7 @@ package io.lodestar.storage.index.runs;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -66,7 +66,7 @@ final class Merge implements AutoCloseable {
         return true;
       }
       if (!includesBase || !rows.isTombstone()) {
-        writer.addEncodedRow(rows);
+        writer.addEncodedRow(rows.getArray(), rows.getOffset());
       }
     }
     return false;

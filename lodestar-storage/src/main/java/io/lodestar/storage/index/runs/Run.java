@@ -2,6 +2,7 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 

@@ -74,7 +74,7 @@ final class RunCommit implements IndexEngine.Commit {
       IndexEngine.Update update = updates.get(finishedCount);
       RowIterator source = rows == null ? beginRun(update) : rows;
       while (source.advance()) {
-        writer.addRow(source);
+        writer.addRow(source.getArray(), source.getOffset());
         addedLength += source.getLength();
         if (addedLength - startLength >= stepLength) {
           return false;

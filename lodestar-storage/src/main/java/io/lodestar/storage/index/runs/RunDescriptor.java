@@ -3,6 +3,7 @@ package io.lodestar.storage.index.runs;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.SymbolTable;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,6 +7,7 @@ import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.SymbolTable;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range of a run sequentially, and verifies each block before it yields a row of it. */
@@ -35,7 +36,7 @@ final class RunIterator extends RowIterator {
   /**
    * The caller retains {@code run}.
    *
-   * @param outputSymbols if not null, the values stay or are encoded with it, for a merge
+   * @param outputSymbols if not null, the values stay or are encoded with it, for a merge or a copy
    */
   RunIterator(Run run, long minSortKey, long maxSortKey, @Nullable SymbolTable outputSymbols) {
     this.run = run;

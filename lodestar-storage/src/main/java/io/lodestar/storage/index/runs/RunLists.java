@@ -3,6 +3,7 @@ package io.lodestar.storage.index.runs;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.MergingIterator;
 import io.lodestar.storage.index.engine.RowIterator;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -5,7 +5,10 @@ import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.MergingIterator;
 import io.lodestar.storage.index.engine.RowIterator;
+import io.lodestar.storage.index.engine.SymbolTable;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The runs of one bucket. Readers use them without a lock. */
 final class RunPartition implements IndexEngine.Partition {
@@ -95,14 +98,21 @@ final class RunPartition implements IndexEngine.Partition {
   }
 
   @Override
-  public RowIterator openIterator(long minSortKey, long maxSortKey) {
+  public @Nullable SymbolTable getMainSymbols() {
+    return runs.stream()
+        .max(Comparator.comparingLong(run -> run.getDescriptor().getRowLength()))
+        .map(Run::getSymbols)
+        .orElse(null);
+  }
+
+  @Override
+  public RowIterator openIterator(long minSortKey, long maxSortKey, @Nullable SymbolTable symbols) {
     if (minSortKey > maxSortKey) {
       return new MergingIterator(List.of());
     }
     while (true) {
       RowIterator iterator =
-          RunLists.tryOpenIterator(
-              List.of(), runs, new KeyRange(minSortKey, maxSortKey), /* outputSymbols= */ null);
+          RunLists.tryOpenIterator(List.of(), runs, new KeyRange(minSortKey, maxSortKey), symbols);
       if (iterator != null) {
         return iterator;
       }

@@ -3,9 +3,11 @@ package io.lodestar.storage.index.runs;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.StagingArea;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +81,10 @@ final class RunStagingArea implements StagingArea {
   private final class RangeRunWriter implements RangeWriter {
     private final long expectedRowCount;
     private final long expectedLength;
+    private final ByteWriter decodedRow = new ByteWriter(0);
     private @Nullable RunWriter writer;
+    private @Nullable SymbolTable sourceSymbols;
+    private boolean keepsSourceSymbols;
     private long minSortKey = Long.MAX_VALUE;
     private long maxSortKey = Long.MIN_VALUE;
 
@@ -89,10 +94,19 @@ final class RunStagingArea implements StagingArea {
     }
 
     @Override
-    public void appendRows(RowIterator rows) throws IOException {
-      RunWriter output = openRun();
+    public void appendRows(RowIterator rows, @Nullable SymbolTable symbols) throws IOException {
+      RunWriter output = openRun(symbols);
+      checkArgument(symbols == sourceSymbols, "the symbols changed within a range");
       while (rows.advance()) {
-        output.addRow(rows);
+        if (symbols == null) {
+          output.addRow(rows.getArray(), rows.getOffset());
+        } else if (keepsSourceSymbols) {
+          output.addEncodedRow(rows.getArray(), rows.getOffset());
+        } else {
+          decodedRow.clear();
+          symbols.decodeRow(rows.getArray(), rows.getOffset(), decodedRow);
+          output.addRow(decodedRow.getArray(), 0);
+        }
         maxSortKey = rows.getSortKey();
         minSortKey = Math.min(minSortKey, maxSortKey);
       }
@@ -106,7 +120,7 @@ final class RunStagingArea implements StagingArea {
           minSortKey,
           maxSortKey,
           range);
-      RunWriter output = openRun();
+      RunWriter output = openRun(/* symbols= */ null);
       output.endRun(tag, /* generation= */ 0, range);
       List<Run> newRuns = output.finish();
       context
@@ -133,7 +147,7 @@ final class RunStagingArea implements StagingArea {
       }
     }
 
-    private RunWriter openRun() throws IOException {
+    private RunWriter openRun(@Nullable SymbolTable symbols) throws IOException {
       if (writer == null) {
         // As with merges, half of the free space stays for the WAL and for flushes.
         long freeBytes = context.directory().getFreeBytes();
@@ -147,11 +161,14 @@ final class RunStagingArea implements StagingArea {
         }
         writer = new RunWriter(context.directory(), /* bypassesCache= */ true);
         TableCompressor compressor = context.compressors().getCompressor(partition.getGroupId());
+        StoredSymbols imported = symbols == null ? null : compressor.importSymbols(symbols);
+        sourceSymbols = symbols;
+        keepsSourceSymbols = imported != null;
         writer.beginRun(
             expectedLength,
             context.filters().getFilterWordCount(partition, expectedRowCount),
             compressor,
-            compressor.getSymbols());
+            imported != null ? imported : compressor.getSymbols());
       }
       return writer;
     }

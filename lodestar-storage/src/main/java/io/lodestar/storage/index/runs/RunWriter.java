@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.KeyRange;
-import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,38 +85,38 @@ final class RunWriter implements AutoCloseable {
     compressor = tableCompressor;
   }
 
-  /** Appends the current row of {@code source}. */
-  void addRow(RowIterator source) throws IOException {
-    byte[] array = source.getArray();
-    int keyOffset = source.getOffset() + RowLayout.HEADER_LENGTH;
-    int keyLength = RowLayout.getKeyLength(array, source.getOffset());
-    int length = RowLayout.getValueLength(array, source.getOffset());
+  /** Appends a row in {@link RowLayout}. */
+  void addRow(byte[] array, int offset) throws IOException {
+    int keyOffset = offset + RowLayout.HEADER_LENGTH;
+    int keyLength = RowLayout.getKeyLength(array, offset);
+    int length = RowLayout.getValueLength(array, offset);
+    long sortKey = RowLayout.getSortKey(array, offset);
     // Readers compute the low half again.
     checkArgument(
-        (int) source.getSortKey() == (int) RowLayout.hashKey(array, keyOffset, keyLength),
+        (int) sortKey == (int) RowLayout.hashKey(array, keyOffset, keyLength),
         "sortKey=%s is not that of its key",
-        source.getSortKey());
+        sortKey);
     if (sample != null) {
       sampleValue(sample, array, keyOffset + keyLength, length);
     }
     if (symbols == null || length == 0) {
-      appendRow(source, array, keyOffset + keyLength, length, length);
+      appendRow(array, offset, array, keyOffset + keyLength, length, length);
     } else {
       encodedValue.clear();
       symbols.encodeValue(array, keyOffset + keyLength, length, encodedValue);
-      appendRow(source, encodedValue.getArray(), 0, encodedValue.getLength(), length);
+      appendRow(array, offset, encodedValue.getArray(), 0, encodedValue.getLength(), length);
     }
   }
 
   /** Like {@link #addRow}, for a row whose value is already encoded with the run's symbols. */
-  void addEncodedRow(RowIterator source) throws IOException {
-    byte[] array = source.getArray();
-    int length = RowLayout.getValueLength(array, source.getOffset());
+  void addEncodedRow(byte[] array, int offset) throws IOException {
+    int length = RowLayout.getValueLength(array, offset);
     if (symbols == null || length == 0) {
-      addRow(source);
+      addRow(array, offset);
     } else {
-      int offset = source.getOffset() + source.getLength() - length;
-      appendRow(source, array, offset, length, SymbolTable.getDecodedLength(array, offset));
+      int valueOffset = offset + RowLayout.getLength(array, offset) - length;
+      int decodedLength = SymbolTable.getDecodedLength(array, valueOffset);
+      appendRow(array, offset, array, valueOffset, length, decodedLength);
     }
   }
 
@@ -174,13 +174,11 @@ final class RunWriter implements AutoCloseable {
   }
 
   private void appendRow(
-      RowIterator source, byte[] value, int valueOffset, int valueLength, int decodedLength)
+      byte[] row, int offset, byte[] value, int valueOffset, int valueLength, int decodedLength)
       throws IOException {
-    requireNonNull(blocks)
-        .addRow(
-            source.getArray(), source.getOffset(), value, valueOffset, valueLength, decodedLength);
+    requireNonNull(blocks).addRow(row, offset, value, valueOffset, valueLength, decodedLength);
     if (filter != null) {
-      filter.addHash(BloomFilter.hashSortKey(source.getSortKey()));
+      filter.addHash(BloomFilter.hashSortKey(RowLayout.getSortKey(row, offset)));
     }
   }
 

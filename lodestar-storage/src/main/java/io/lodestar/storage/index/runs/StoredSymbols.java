@@ -1,6 +1,7 @@
 package io.lodestar.storage.index.runs;
 
 import io.lodestar.storage.index.engine.CorruptIndexException;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

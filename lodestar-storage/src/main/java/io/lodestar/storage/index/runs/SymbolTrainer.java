@@ -1,6 +1,7 @@
 package io.lodestar.storage.index.runs;
 
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.storage.index.engine.SymbolTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

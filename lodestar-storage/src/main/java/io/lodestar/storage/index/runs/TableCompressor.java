@@ -1,6 +1,9 @@
 package io.lodestar.storage.index.runs;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.index.engine.SymbolTable;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,13 @@ final class TableCompressor {
   /** Merges must convert the older values, so a small gain is not worth a change. */
   private static final double MAX_ADOPTED_LENGTH_RATIO = 0.9;
 
+  private static final int MAX_IMPORT_COUNT = 32;
+
+  private final boolean isEnabled;
+
+  /** The last symbols that came from peers, so that the ranges of one peer share theirs. */
+  private final ArrayDeque<StoredSymbols> imports = new ArrayDeque<>(0);
+
   private volatile @Nullable StoredSymbols symbols;
 
   /** The length of the rows that were written since the start. */
@@ -27,6 +37,7 @@ final class TableCompressor {
 
   /** A compressor that is not enabled never asks for a sample, and so never has symbols. */
   TableCompressor(boolean isEnabled) {
+    this.isEnabled = isEnabled;
     nextSampleLength = isEnabled ? 0 : Long.MAX_VALUE;
   }
 
@@ -40,6 +51,26 @@ final class TableCompressor {
       recoveredFileId = fileId;
       symbols = recoveredSymbols;
     }
+  }
+
+  /** Returns a peer's symbols for a run of this shard, or null if compression is off. */
+  synchronized @Nullable StoredSymbols importSymbols(SymbolTable table) {
+    if (!isEnabled) {
+      return null;
+    }
+    for (StoredSymbols imported : imports) {
+      if (Arrays.equals(imported.getTable().getSymbols(), table.getSymbols())) {
+        return imported;
+      }
+    }
+    if (imports.size() == MAX_IMPORT_COUNT) {
+      imports.removeFirst();
+    }
+    imports.add(new StoredSymbols(table));
+    if (symbols == null) {
+      symbols = imports.getLast();
+    }
+    return imports.getLast();
   }
 
   synchronized boolean needsSample() {

@@ -8,6 +8,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.InventoryValues;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.storage.index.engine.SymbolTable;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
-package io.lodestar.storage.index.runs;
+package io.lodestar.storage.index.engine;
 
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import java.util.Arrays;
@@ -16,10 +17,10 @@ import java.util.Arrays;
  * 0xe0 to 0xff  the next 1 to 32 bytes
  * </pre>
  */
-final class SymbolTable {
-  static final int SLOT_BITS = 12;
-  static final int SLOT_COUNT = 1 << SLOT_BITS;
-  static final int MIN_MATCH_LENGTH = 3;
+public final class SymbolTable {
+  private static final int SLOT_BITS = 12;
+  public static final int SLOT_COUNT = 1 << SLOT_BITS;
+  public static final int MIN_MATCH_LENGTH = 3;
 
   private static final int MATCH_TOKEN = 0x80;
   private static final int LITERALS_TOKEN = 0xe0;
@@ -33,24 +34,34 @@ final class SymbolTable {
   private final long[] symbols;
 
   /** Each symbol has its first byte in the low bits. The encoder finds it in {@link #getSlot}. */
-  SymbolTable(long[] symbols) {
+  public SymbolTable(long[] symbols) {
     this.symbols = symbols;
   }
 
-  long[] getSymbols() {
+  public static SymbolTable read(ByteReader input) {
+    long[] symbols = new long[SLOT_COUNT];
+    Arrays.setAll(symbols, _ -> input.readLong());
+    return new SymbolTable(symbols);
+  }
+
+  public void write(ByteWriter output) {
+    Arrays.stream(symbols).forEach(output::writeLong);
+  }
+
+  public long[] getSymbols() {
     return symbols;
   }
 
-  static int getSlot(long word) {
+  public static int getSlot(long word) {
     return ((int) (word & PREFIX_MASK) * 0x9e37_79b1) >>> (Integer.SIZE - SLOT_BITS);
   }
 
   /** Returns how many leading bytes {@code word} has in common with the symbol of its slot. */
-  int getMatchLength(long word) {
+  public int getMatchLength(long word) {
     return Long.numberOfTrailingZeros(word ^ symbols[getSlot(word)]) >>> 3;
   }
 
-  void encodeValue(byte[] source, int offset, int length, ByteWriter output) {
+  public void encodeValue(byte[] source, int offset, int length, ByteWriter output) {
     output.writeVarInt(length);
     int end = offset + length;
     byte[] input = source;
@@ -64,12 +75,12 @@ final class SymbolTable {
     output.truncate(encodeTokens(input, position, end, output.getArray(), target));
   }
 
-  static int getDecodedLength(byte[] source, int offset) {
+  public static int getDecodedLength(byte[] source, int offset) {
     return Bytes.getVarInt(source, offset);
   }
 
   /** Appends the value at {@code offset}, whose checksum has been verified. */
-  void decodeValue(byte[] source, int offset, ByteWriter output) {
+  public void decodeValue(byte[] source, int offset, ByteWriter output) {
     int length = getDecodedLength(source, offset);
     int position = offset + Bytes.getVarIntLength(length);
     int target = output.reserve(length + SLACK_LENGTH);
@@ -91,6 +102,29 @@ final class SymbolTable {
       }
     }
     output.truncate(end);
+  }
+
+  /** Appends a row in {@link RowLayout} with its value encoded, unless that is empty. */
+  public void encodeRow(byte[] row, int offset, ByteWriter output) {
+    convertRow(row, offset, /* encodes= */ true, output);
+  }
+
+  /** Reverses {@link #encodeRow}. */
+  public void decodeRow(byte[] row, int offset, ByteWriter output) {
+    convertRow(row, offset, /* encodes= */ false, output);
+  }
+
+  private void convertRow(byte[] row, int offset, boolean encodes, ByteWriter output) {
+    int start = output.getLength();
+    int prefixLength = RowLayout.HEADER_LENGTH + RowLayout.getKeyLength(row, offset);
+    int valueLength = RowLayout.getValueLength(row, offset);
+    output.writeBytes(row, offset, prefixLength);
+    if (valueLength > 0 && encodes) {
+      encodeValue(row, offset + prefixLength, valueLength, output);
+    } else if (valueLength > 0) {
+      decodeValue(row, offset + prefixLength, output);
+    }
+    RowLayout.setValueLength(output.getArray(), start, output.getLength() - start - prefixLength);
   }
 
   /** Returns the end of the tokens. {@code input} has eight readable bytes after {@code end}. */
