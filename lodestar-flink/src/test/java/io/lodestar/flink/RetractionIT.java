@@ -25,7 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -81,6 +83,9 @@ class RetractionIT {
   private static final AtomicInteger READ_ROW_COUNT = new AtomicInteger();
 
   private static final AtomicInteger OVERTAKING_ROW_COUNT = new AtomicInteger();
+
+  /** For each asynchronous lookup of {@link #DELAYED_SKU}, whether it could be held in flight. */
+  private static volatile BlockingQueue<Boolean> holdResults;
 
   private static TestCluster cluster;
   private static int testIndex;
@@ -153,13 +158,23 @@ class RetractionIT {
   /** A join condition that is always true, and delays each lookup of {@link #DELAYED_SKU}. */
   public static final class DelayLookup extends ScalarFunction {
     private int subtaskIndex;
+    private transient Thread taskThread;
 
     @Override
     public void open(FunctionContext context) {
+      taskThread = Thread.currentThread();
       subtaskIndex = context.getTaskInfo().getIndexOfThisSubtask();
     }
 
     public Boolean eval(Integer leftSku, String rightName) {
+      if (leftSku == DELAYED_SKU && holdResults != null) {
+        // Flink joins a result that arrived before it registered its callback on the task's thread.
+        boolean isInFlight = !Thread.currentThread().equals(taskThread);
+        holdResults.add(isInFlight);
+        if (!isInFlight) {
+          return true;
+        }
+      }
       if (leftSku == DELAYED_SKU && !delaysOnlyFirstSubtask) {
         joinedDelayedSku.complete(true);
         delayEnd.join();
@@ -204,6 +219,7 @@ class RetractionIT {
     READ_ROW_COUNT.set(0);
     OVERTAKING_ROW_COUNT.set(0);
     delaysOnlyFirstSubtask = false;
+    holdResults = null;
     sink = "sink" + ++testIndex;
     cluster.createTable(sink, "id INT, sku INT", "id");
     orders = cluster.createTable("orders" + testIndex, "id INT, sku INT", "id");
@@ -274,9 +290,10 @@ class RetractionIT {
   void rescalingDuringAsynchronousLookupOfUpdatesIsRefusedBeforeOtherConnectorsSink()
       throws Exception {
     sink = "foreign_sink";
-    var unused = updateFirstOrderRepeatedly();
     String query = formatAsynchronousLookupJoin();
     JobID firstJob = startJob(query, Map.of("parallelism.default", "1"));
+    holdAsynchronousLookup();
+    var unused = updateFirstOrderRepeatedly();
     readLastSku.get();
     String savepoint = flink.cancelWithSavepoint(firstJob);
 
@@ -313,12 +330,13 @@ class RetractionIT {
   @Test
   void savepointWithLookupsInFlightResumesOnlyAsynchronously() throws Exception {
     orders = cluster.createTable("inserted_orders" + testIndex, "id INT, sku INT", "id");
-    createOrders(DELAYED_SKU).stream().limit(1).forEach(orders::upsertRow);
     String query =
         formatDelayedLookupJoin("%s")
             .replace("'earliest'", "'earliest', 'scan.insert-only' = 'true'");
     String asyncQuery = query.formatted("/*+ OPTIONS('lookup.async' = 'true') */");
-    String savepoint = takeSavepointDuringLookup(asyncQuery);
+    JobID firstJob = startJob(asyncQuery, Map.of("parallelism.default", "1"));
+    holdAsynchronousLookup();
+    String savepoint = flink.cancelWithSavepoint(firstJob);
     delayEnd.complete(true);
     var settings = Map.of("parallelism.default", "1", "execution.state-recovery.path", savepoint);
 
@@ -809,16 +827,18 @@ class RetractionIT {
         startJob(
             query,
             Map.of("parallelism.default", "1", "table.exec.async-lookup.buffer-capacity", "5000"));
+    holdAsynchronousLookup();
+    int readCount = READ_ROW_COUNT.get();
     createOrders(DELAYED_SKU).forEach(orders::upsertRow);
     Polling.waitUntil(
         "the delayed orders are read",
         Duration.ofMinutes(2),
-        () -> READ_ROW_COUNT.get() >= ORDER_COUNT);
+        () -> READ_ROW_COUNT.get() >= readCount + ORDER_COUNT);
     IntStream.range(100, 200).forEach(id -> orders.upsertRow(Row.of("id", id).withValue("sku", 1)));
     Polling.waitUntil(
         "all orders are read",
         Duration.ofMinutes(2),
-        () -> READ_ROW_COUNT.get() >= ORDER_COUNT + 100);
+        () -> READ_ROW_COUNT.get() >= readCount + ORDER_COUNT + 100);
     String savepoint = flink.cancelWithSavepoint(firstJob);
     return startJob(
         query,
@@ -829,6 +849,18 @@ class RetractionIT {
             "5000",
             "execution.state-recovery.path",
             savepoint));
+  }
+
+  /**
+   * Inserts orders until a lookup's result blocks the client, so that all later ones stay in
+   * flight.
+   */
+  private void holdAsynchronousLookup() throws InterruptedException {
+    holdResults = new LinkedBlockingQueue<>();
+    int id = 1000;
+    do {
+      orders.upsertRow(Row.of("id", id++).withValue("sku", DELAYED_SKU));
+    } while (!holdResults.take());
   }
 
   private String formatAsynchronousLookupJoin() {

@@ -464,8 +464,11 @@ class SqlIT {
         Pattern.compile(
             "/lodestar-[^/]*/target/|/io/(lodestar|netty)/|/com/(fasterxml|google|dynatrace|github)/|/it/unimi/|/parquet/");
     try (Stream<Path> files = Files.list(Path.of("target"))) {
+      List<String> jars =
+          files.map(Path::toString).filter(name -> name.endsWith("-bundle.jar")).toList();
+      assertThat(jars).as("the bundle jars that the phase 'package' has built").hasSize(1);
       return Stream.of(
-              files.map(Path::toString).filter(name -> name.endsWith("-bundle.jar")),
+              jars.stream(),
               Stream.of("target/test-classes"),
               Splitter.on(File.pathSeparator)
                   .splitToStream(System.getProperty("java.class.path"))
