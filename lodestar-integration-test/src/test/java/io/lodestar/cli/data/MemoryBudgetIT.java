@@ -70,8 +70,12 @@ class MemoryBudgetIT {
                       Lodestar.connectToCluster(config, environment, loop).openTable("connections"))
               .toList();
 
-      assertThat(tables.stream().map(table -> table.lookupRowAsync(Row.of("id", 0))).toList())
-          .allMatch(result -> result.join().isPresent());
+      // Unlike a cached row, a page is answered by the shard.
+      assertThat(
+              tables.stream()
+                  .map(table -> table.scanBucketKeyAsync(Row.of("id", 0), null))
+                  .toList())
+          .allMatch(result -> result.join().rows().size() == 1);
 
       assertThat(readUsedBytes("response_buffers")).isBetween(1e6, 3e6);
     }

@@ -118,7 +118,8 @@ final class ResponseBuffer {
 
   void onClose() {
     closed = true;
-    trimFrame();
+    // The credit of answered lookups is freed with their frame.
+    flush();
     onWritable();
   }
 
