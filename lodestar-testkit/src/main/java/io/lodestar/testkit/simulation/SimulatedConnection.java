@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.runtime.SharedFrame;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class SimulatedConnection implements Connection {
   private final ArrayDeque<Packet> packets = new ArrayDeque<>();
   private final SimulatedSender sender;
   private @Nullable ConnectionListener listener;
+  private @Nullable EventLoop loop;
 
   /** Null until the connection is accepted. */
   private @Nullable SimulatedConnection peer;
@@ -70,11 +72,13 @@ final class SimulatedConnection implements Connection {
   static Connection connect(
       Simulation simulation,
       SimulatedProcess process,
+      EventLoop loop,
       Address address,
       int endpoint,
       ConnectionListener listener) {
     var connection = new SimulatedConnection(simulation, process);
     connection.listener = listener;
+    connection.loop = loop;
     connection.isData = endpoint != Network.CONTROL_ENDPOINT;
     simulation.addEvent(
         connection.network.drawArrivalNanos(), null, () -> connection.reachHost(address, endpoint));
@@ -225,6 +229,7 @@ final class SimulatedConnection implements Connection {
     var accepted = new SimulatedConnection(simulation, socket.process());
     accepted.peer = this;
     accepted.inbound = true;
+    accepted.loop = socket.acceptor().getEventLoop(endpoint);
     peer = accepted;
     accepted.listener = socket.acceptor().accept(endpoint, accepted);
     startDelivery();
@@ -276,7 +281,8 @@ final class SimulatedConnection implements Connection {
       network.onBlocked(this);
     } else if (!target.closed) {
       awaitingPeerProcess = true;
-      simulation.addEvent(simulation.getNanoTime(), target.process, this::deliverPackets);
+      simulation.addLoopEvent(
+          simulation.getNanoTime(), target.process, target.loop, this::deliverPackets);
     } else if (!target.process.getHost().powered && !closed) {
       scheduleDelivery(simulation.getNanoTime() + TimeUnit.SECONDS.toNanos(1));
     } else {
@@ -353,6 +359,6 @@ final class SimulatedConnection implements Connection {
   }
 
   private void runInProcess(Runnable action) {
-    simulation.addEvent(simulation.getNanoTime(), process, action);
+    simulation.addLoopEvent(simulation.getNanoTime(), process, loop, action);
   }
 }

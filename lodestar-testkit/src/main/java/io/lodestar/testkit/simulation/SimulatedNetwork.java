@@ -190,7 +190,7 @@ public final class SimulatedNetwork {
       @Override
       public Connection connect(
           EventLoop loop, Address address, int endpoint, ConnectionListener listener) {
-        return SimulatedConnection.connect(simulation, process, address, endpoint, listener);
+        return SimulatedConnection.connect(simulation, process, loop, address, endpoint, listener);
       }
 
       @Override

@@ -6,8 +6,13 @@ import io.lodestar.core.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -26,6 +31,8 @@ public final class SimulatedProcess implements Environment {
   private final SimulatedHost host;
   private final SplittableRandom random;
   private final List<Simulation.Event> pausedEvents = new ArrayList<>();
+  private final Map<String, EventLoop> loops = new TreeMap<>();
+  private final Set<EventLoop> pausedLoops = new HashSet<>();
   private final Network network;
 
   /** The monotonic clocks of different processes have nothing in common. */
@@ -82,6 +89,25 @@ public final class SimulatedProcess implements Environment {
 
   public void resume() {
     paused = false;
+    requeuePausedEvents();
+  }
+
+  /** Returns the names of the event loops, in order. */
+  public List<String> listLoopNames() {
+    return List.copyOf(loops.keySet());
+  }
+
+  /** Freezes one event loop while the process runs on, and returns what resumes it. */
+  public Runnable pauseLoop(String name) {
+    EventLoop loop = Objects.requireNonNull(loops.get(name), name);
+    pausedLoops.add(loop);
+    return () -> {
+      pausedLoops.remove(loop);
+      requeuePausedEvents();
+    };
+  }
+
+  private void requeuePausedEvents() {
     simulation.requeueEvents(pausedEvents);
     pausedEvents.clear();
   }
@@ -100,7 +126,9 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public EventLoop newEventLoop(String name) {
-    return new Loop(random.split());
+    var loop = new Loop(random.split());
+    loops.put(name, loop);
+    return loop;
   }
 
   @Override
@@ -134,7 +162,7 @@ public final class SimulatedProcess implements Environment {
     if (!running) {
       return;
     }
-    if (paused) {
+    if (paused || (event.loop != null && pausedLoops.contains(event.loop))) {
       pausedEvents.add(event);
       return;
     }
@@ -201,13 +229,13 @@ public final class SimulatedProcess implements Environment {
       // The delay interleaves loops, and lets time pass while a task keeps resubmitting itself.
       lastTaskNanos =
           Math.max(lastTaskNanos, simulation.getNanoTime() + random.nextInt(MAX_TASK_DELAY_NANOS));
-      simulation.addEvent(lastTaskNanos, SimulatedProcess.this, task);
+      simulation.addLoopEvent(lastTaskNanos, SimulatedProcess.this, this, task);
     }
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
       long timeNanos = simulation.getNanoTime() + Math.clamp(delayNanos, 1, Long.MAX_VALUE / 2);
-      return simulation.addEvent(timeNanos, SimulatedProcess.this, task);
+      return simulation.addLoopEvent(timeNanos, SimulatedProcess.this, this, task);
     }
 
     @Override

@@ -27,6 +27,9 @@ public final class Simulation {
     private final @Nullable SimulatedProcess process;
     private @Nullable Runnable action;
 
+    /** The loop of {@link #process} that runs the action, if it is known. */
+    @Nullable EventLoop loop;
+
     private Event(
         long timeNanos, long sequence, @Nullable SimulatedProcess process, Runnable action) {
       this.timeNanos = timeNanos;
@@ -141,6 +144,14 @@ public final class Simulation {
   Event addEvent(long timeNanos, @Nullable SimulatedProcess process, Runnable action) {
     var event = new Event(timeNanos, nextSequence++, process, action);
     events.add(event);
+    return event;
+  }
+
+  @CanIgnoreReturnValue
+  Event addLoopEvent(
+      long timeNanos, SimulatedProcess process, @Nullable EventLoop loop, Runnable action) {
+    Event event = addEvent(timeNanos, process, action);
+    event.loop = loop;
     return event;
   }
 

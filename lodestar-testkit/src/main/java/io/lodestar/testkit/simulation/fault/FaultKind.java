@@ -39,5 +39,7 @@ public enum FaultKind {
   STALLED_CONNECTION,
   /** The same permanently and without a reset, as when a firewall forgets a connection. */
   DEAD_CONNECTION,
-  CLIENT_PAUSE
+  CLIENT_PAUSE,
+  /** A shard or a network thread stops, while the rest of its node runs. */
+  LOOP_PAUSE
 }

@@ -214,6 +214,7 @@ public final class FaultSchedule {
       case NEW_TABLE -> createTable();
       case STALLED_CONNECTION -> network.stallConnections(host, random.nextDouble(0.5));
       case DEAD_CONNECTION -> run(() -> network.stallConnections(host, random.nextDouble(0.5)));
+      case LOOP_PAUSE -> pauseLoop(node.getProcess());
       case CLIENT_PAUSE -> {
         SimulatedProcess process = pickClient().process();
         yield run(process::pause, process::resume);
@@ -228,6 +229,14 @@ public final class FaultSchedule {
   private static Runnable run(Runnable fault, Runnable repair) {
     fault.run();
     return repair;
+  }
+
+  private Runnable pauseLoop(SimulatedProcess process) {
+    List<String> names =
+        process.listLoopNames().stream()
+            .filter(name -> name.matches("(shard|network)-.*"))
+            .toList();
+    return names.isEmpty() ? () -> {} : process.pauseLoop(names.get(random.nextInt(names.size())));
   }
 
   private void blockOneWay(String host, String otherHost) {

@@ -133,6 +133,9 @@ public final class RandomRun {
       kinds.add(FaultKind.DEAD_CONNECTION);
     }
     settings.put("network.threads", Long.toString(seed / 7 % 3));
+    if (seed >= 50_000_000 && seed / 3 % 2 == 0) {
+      kinds.add(FaultKind.LOOP_PAUSE);
+    }
     if (pausesClients) {
       kinds.add(FaultKind.CLIENT_PAUSE);
     }
