@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
   private final SecureRandom seeds = new SecureRandom();
   private final NettyNetwork network;
   private volatile boolean closed;
+
+  /** Null if any thread may start others. */
+  private volatile @Nullable ThreadStarter threadStarter;
 
   /**
    * Creates an environment whose {@link #halt} calls {@code haltHandler}, as does any exception
@@ -59,6 +63,14 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
   /** Returns an environment that logs uncaught exceptions, since it does not own the process. */
   public static NettyEnvironment forClient(TransportConfig config) {
     return new NettyEnvironment(config, (reason, cause) -> LOG.error(reason, cause));
+  }
+
+  /**
+   * Has the executors' threads inherit the calling thread's priority from now on. They would
+   * otherwise inherit that of whichever thread submits a task, and could not regain a higher one.
+   */
+  public void fixInheritedPriority() {
+    threadStarter = new ThreadStarter();
   }
 
   /** Makes the client connections that are accepted from now on draw on {@code budget}. */
@@ -106,15 +118,22 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
       // A concurrent close would otherwise wait its whole timeout for this executor.
       executor.shutdown();
     }
-    return task ->
-        executor.execute(
-            () -> {
-              try {
-                task.run();
-              } catch (Throwable e) {
-                reportFailure(name, e);
-              }
-            });
+    return task -> {
+      Runnable guardedTask =
+          () -> {
+            try {
+              task.run();
+            } catch (Throwable e) {
+              reportFailure(name, e);
+            }
+          };
+      ThreadStarter starter = threadStarter;
+      if (starter != null && isBlockingAllowed() && executor.getPoolSize() < threadCount) {
+        starter.runAndWait(() -> executor.execute(guardedTask));
+      } else {
+        executor.execute(guardedTask);
+      }
+    };
   }
 
   @Override

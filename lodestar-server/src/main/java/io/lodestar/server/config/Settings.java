@@ -157,7 +157,7 @@ public final class Settings {
           "shards.pinned",
           SettingType.BOOLEAN,
           "true",
-          "Whether each shard gets a core to itself. It needs Linux, no CPU quota, and as many other cores as shards. Turn it off if several nodes share their cores.");
+          "Whether each network thread, or without those each shard, gets a core to itself, and background work runs only on idle cores until it falls behind. It needs Linux, no CPU quota, and as many other cores. Turn it off if the node shares its cores with other processes.");
 
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       define(

@@ -6,25 +6,34 @@ import io.lodestar.storage.disk.SystemCalls;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each shard a core to itself, where it keeps its CPU caches and never waits in a run queue.
- * See journal/thread-scheduling.md.
+ * Reserves a core for each loop that owns clients' sockets, on which it never waits for a time
+ * slice to end. Only threads that always yield to it may use the rest of that core. See
+ * journal/thread-scheduling.md.
+ *
+ * @param loopPrefix followed by an index, it names the loops that get {@code reservedCores}
  */
-record CoreAssignment(List<Integer> shardCores, List<Integer> otherCores) {
+record CoreAssignment(String loopPrefix, List<Integer> reservedCores, List<Integer> otherCores) {
+  static final String SHARD_LOOP_PREFIX = "shard-";
+  static final String NETWORK_LOOP_PREFIX = "network-";
+
   private static final Logger LOG = LoggerFactory.getLogger(CoreAssignment.class);
-  private static final CoreAssignment UNPINNED = new CoreAssignment(List.of(), List.of());
+  private static final CoreAssignment UNPINNED = new CoreAssignment("", List.of(), List.of());
 
   static CoreAssignment choose(ServerConfig config) {
+    int networkThreadCount = config.get(Settings.NETWORK_THREAD_COUNT);
     return config.get(Settings.SHARDS_PINNED)
             && !config.get(Settings.WORKER)
             && SystemCalls.IS_SUPPORTED
         ? divide(
             sortByInterrupts(CpuAffinity.readAllowedCores(), DeviceInterrupts.readCounts()),
             config.getMachine().coreCount(),
-            config.get(Settings.SHARD_COUNT))
+            networkThreadCount > 0 ? NETWORK_LOOP_PREFIX : SHARD_LOOP_PREFIX,
+            networkThreadCount > 0 ? networkThreadCount : config.get(Settings.SHARD_COUNT))
         : UNPINNED;
   }
 
@@ -36,37 +45,49 @@ record CoreAssignment(List<Integer> shardCores, List<Integer> otherCores) {
   }
 
   /**
-   * Shards get the last cores. A {@code usableCoreCount} below the allowed cores is a quota: other
-   * processes share them.
+   * The loops get the last cores. A {@code usableCoreCount} below the allowed cores is a quota:
+   * other processes share them.
    */
-  static CoreAssignment divide(List<Integer> allowedCores, int usableCoreCount, int shardCount) {
-    int otherCount = allowedCores.size() - shardCount;
-    return usableCoreCount != allowedCores.size() || otherCount < shardCount
+  static CoreAssignment divide(
+      List<Integer> allowedCores, int usableCoreCount, String loopPrefix, int loopCount) {
+    int otherCount = allowedCores.size() - loopCount;
+    return usableCoreCount != allowedCores.size() || otherCount < loopCount
         ? UNPINNED
         : new CoreAssignment(
+            loopPrefix,
             allowedCores.subList(otherCount, allowedCores.size()),
             allowedCores.subList(0, otherCount));
   }
 
-  /** Moves the existing threads off the shards' cores. */
+  boolean isPinned() {
+    return !reservedCores.isEmpty();
+  }
+
+  /** Moves the existing threads off the reserved cores. */
   void pinProcess() {
-    if (!shardCores.isEmpty() && CpuAffinity.pinProcess(otherCores)) {
-      LOG.info("Shards run on the cores {}", shardCores);
+    if (isPinned() && CpuAffinity.pinProcess(otherCores)) {
+      LOG.info("The cores {} are reserved for the threads {}*", reservedCores, loopPrefix);
       // A failover invalidates compiled code, whose recompilation would take the other cores.
       ThreadClass.BACKLOGGED.assignToThreads("C2 Compiler");
     }
   }
 
-  void pinShardThread(int shardIndex) {
-    if (shardIndex < shardCores.size()) {
-      CpuAffinity.pinCurrentThread(List.of(shardCores.get(shardIndex)));
+  void pinLoopThread(String loopName) {
+    if (isPinned() && loopName.startsWith(loopPrefix)) {
+      int index = Integer.parseInt(loopName.substring(loopPrefix.length()));
+      if (index < reservedCores.size()) {
+        CpuAffinity.pinCurrentThread(List.of(reservedCores.get(index)));
+      }
     }
   }
 
-  /** A thread that a shard has started would otherwise inherit its core. */
-  void pinOtherThread() {
-    if (!shardCores.isEmpty()) {
-      CpuAffinity.pinCurrentThread(otherCores);
+  /** A thread would otherwise inherit the cores of the one that has started it. */
+  void pinThread(ThreadClass threadClass) {
+    if (isPinned()) {
+      CpuAffinity.pinCurrentThread(
+          threadClass == ThreadClass.IDLE
+              ? Stream.concat(otherCores.stream(), reservedCores.stream()).toList()
+              : otherCores);
     }
   }
 }

@@ -224,7 +224,9 @@ final class Member {
         threadCount == 0
             ? shards.stream().map(Shard::getLoop).toList()
             : IntStream.range(0, threadCount)
-                .mapToObj(index -> node.environment().newEventLoop("network-" + index))
+                .mapToObj(
+                    index ->
+                        node.environment().newEventLoop(CoreAssignment.NETWORK_LOOP_PREFIX + index))
                 .toList();
     for (Shard shard : shards) {
       List<EventLoop> others =

@@ -55,6 +55,7 @@ final class NodeProcess implements NodeListener {
     cores.pinProcess();
     TransportConfig transport = TransportSettings.load(config);
     environment = NettyEnvironment.forServer(transport);
+    environment.fixInheritedPriority();
     var prioritized = new PrioritizedEnvironment(environment, cores);
     var diskScheduler = new DiskScheduler(prioritized, new LocalDisk());
     BlobStore blobs = openBlobStore(config, diskScheduler.getDeleter());

@@ -10,9 +10,6 @@ import java.util.stream.Stream;
 
 /** Gives each thread of a server its {@link ThreadClass} and its cores. */
 record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implements Environment {
-  /** Followed by the shard's index, it names the shard's event loop. */
-  static final String SHARD_LOOP_PREFIX = "shard-";
-
   private static final ThreadLocal<Boolean> IS_CONFIGURED = ThreadLocal.withInitial(() -> false);
 
   @Override
@@ -21,9 +18,7 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
     loop.execute(
         () -> {
           configureThread(ThreadClass.LATENCY_CRITICAL);
-          if (name.startsWith(SHARD_LOOP_PREFIX)) {
-            cores.pinShardThread(Integer.parseInt(name.substring(SHARD_LOOP_PREFIX.length())));
-          }
+          cores.pinLoopThread(name);
         });
     return loop;
   }
@@ -47,7 +42,10 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
   @Override
   public Executor newBackgroundExecutor(String name, int threadCount, DoubleSupplier backlog) {
     List<Executor> executors =
-        Stream.of(ThreadClass.BACKGROUND, ThreadClass.BACKLOGGED, ThreadClass.OVERDUE)
+        Stream.of(
+                cores.isPinned() ? ThreadClass.IDLE : ThreadClass.BACKGROUND,
+                ThreadClass.BACKLOGGED,
+                ThreadClass.OVERDUE)
             .map(threadClass -> newExecutor(name, threadCount, threadClass))
             .toList();
     return task -> {
@@ -84,7 +82,7 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
   private void configureThread(ThreadClass threadClass) {
     if (!IS_CONFIGURED.get()) {
       IS_CONFIGURED.set(true);
-      cores.pinOtherThread();
+      cores.pinThread(threadClass);
       threadClass.assignToCurrentThread();
     }
   }

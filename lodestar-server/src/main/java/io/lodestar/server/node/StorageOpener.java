@@ -112,7 +112,7 @@ final class StorageOpener {
   CompletableFuture<ShardStorage> openShard(int shardIndex) {
     int shardCount = node.self().shardCount();
     EventLoop loop =
-        resources.environment().newEventLoop(PrioritizedEnvironment.SHARD_LOOP_PREFIX + shardIndex);
+        resources.environment().newEventLoop(CoreAssignment.SHARD_LOOP_PREFIX + shardIndex);
     Path directory = config.get(Settings.DATA_DIRECTORY).resolve("shard-" + shardIndex);
     var options =
         new ShardOptions(

@@ -31,6 +31,11 @@ enum ThreadClass {
       /* niceIncrement= */ Runtime.getRuntime().availableProcessors() == 1 ? 0 : 10,
       /* sliceNanos= */ 0),
 
+  /**
+   * {@code SCHED_IDLE}, which any other thread preempts at once. Other processes would starve it,
+   * so it is only for a node that has its cores to itself, and for work that is not behind.
+   */
+  IDLE(/* policy= */ 5, /* niceIncrement= */ 0, /* sliceNanos= */ 0),
   /** A thread of a large background pool. 64 of them together have the weight of one loop. */
   LOWEST(/* policy= */ 3, /* niceIncrement= */ 19, /* sliceNanos= */ 0),
 

@@ -10,20 +10,20 @@ class CoreAssignmentTest {
   private static final List<Integer> CORES = List.of(4, 5, 8, 9);
 
   @Test
-  void shardsGetTheLastCores() {
-    assertThat(CoreAssignment.divide(CORES, 4, 2))
-        .isEqualTo(new CoreAssignment(List.of(8, 9), List.of(4, 5)));
+  void loopsGetTheLastCores() {
+    assertThat(CoreAssignment.divide(CORES, 4, "loop-", 2))
+        .isEqualTo(new CoreAssignment("loop-", List.of(8, 9), List.of(4, 5)));
   }
 
   @Test
   void nothingIsPinnedUnderAQuotaOrWithoutSpareCores() {
-    assertThat(CoreAssignment.divide(CORES, 3, 1).shardCores()).isEmpty();
-    assertThat(CoreAssignment.divide(CORES, 4, 3).shardCores()).isEmpty();
-    assertThat(CoreAssignment.divide(List.of(0), 1, 1).shardCores()).isEmpty();
+    assertThat(CoreAssignment.divide(CORES, 3, "loop-", 1).reservedCores()).isEmpty();
+    assertThat(CoreAssignment.divide(CORES, 4, "loop-", 3).reservedCores()).isEmpty();
+    assertThat(CoreAssignment.divide(List.of(0), 1, "loop-", 1).reservedCores()).isEmpty();
   }
 
   @Test
-  void keepsShardsOffTheCoreThatHandlesTheDisk() {
+  void keepsLoopsOffTheCoreThatHandlesTheDisk() {
     Map<Integer, Long> counts =
         DeviceInterrupts.parseCounts(
             List.of(
@@ -35,6 +35,6 @@ class CoreAssignmentTest {
 
     List<Integer> cores = CoreAssignment.sortByInterrupts(List.of(0, 1, 2, 5), counts);
 
-    assertThat(CoreAssignment.divide(cores, 4, 2).shardCores()).containsExactly(0, 2);
+    assertThat(CoreAssignment.divide(cores, 4, "loop-", 2).reservedCores()).containsExactly(0, 2);
   }
 }
