@@ -49,4 +49,4 @@ With warm JVMs, each pinned to one core of that busy machine, the cluster made a
 
 After a restart of all nodes it is worse: the compiler takes a third of the core for minutes, and the leader alone makes ten requests for each table. See [the open bug](bugs/one-core-nodes-exceed-history-lag.md).
 
-A commit in progress still starts again after an election; only the recovery before it is gone. So `LinkTimeout` stays.
+A commit in progress [survives an election](commits-across-elections.md).

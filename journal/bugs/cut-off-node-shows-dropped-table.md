@@ -1,6 +1,6 @@
 # A node that is cut off shows a dropped table
 
-Status: open.
+Status: fixed, by a refusal.
 
 Found by the developers, who had documented it as a limit.
 
@@ -19,3 +19,7 @@ In the other, they stop before the drop. The node's disk, its messages and the s
 **Tests.** `DropScenarioTest.listThroughOutdatedNodeLacksTheDroppedTable` failed before the fix. `outdatedNodeRefusesTheHistoryOfADroppedTable` is the expected failure.
 
 **Cost.** Tables cannot be listed without a controller majority.
+
+## Outcome
+
+The promise of cold reads without both the controller and every leader was given up. `TableConfirmer` asks the controller beside each read of history, and the leaders if that takes over 50 ms. `table buckets` opens its table like any client. `DropScenarioTest.outdatedNodeRefusesTheHistoryOfADroppedTable` tests it.

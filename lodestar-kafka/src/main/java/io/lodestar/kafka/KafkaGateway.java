@@ -9,6 +9,7 @@ import io.lodestar.core.security.Credentials;
 import io.lodestar.kafka.cluster.ClusterProbe;
 import io.lodestar.kafka.cluster.GatewayMembership;
 import io.lodestar.kafka.cluster.PeerProbe;
+import io.lodestar.kafka.cluster.RevocationPoller;
 import io.lodestar.kafka.group.GroupDirectory;
 import io.lodestar.kafka.log.LogResources;
 import io.lodestar.kafka.log.TopicDirectory;
@@ -56,6 +57,9 @@ public final class KafkaGateway {
               topics, groups, membership, tls == null ? null : tls.authenticator(), heapBytes / 32);
       if (config.peers().size() > 1) {
         ClusterProbe.startProbing(client, membership);
+      }
+      if (tls != null) {
+        RevocationPoller.startPolling(client, tls.authenticator());
       }
       probePeers(config, credentials, membership);
       bindSocket(serverSocket, config.listenAddress());

@@ -26,7 +26,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /**
- * {@code lodestar table buckets}. What cannot be reached is null, so it also works in an outage.
+ * {@code lodestar table buckets}. What cannot be reached is null, so it works in an outage while
+ * the controller or one leader confirms the table.
  */
 @Command(name = "buckets", description = "Prints each bucket's leader, replicas and offsets.")
 final class BucketsCommand implements Callable<Integer> {
@@ -41,8 +42,7 @@ final class BucketsCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (Lodestar client = clientOptions.connect()) {
-      TableContext table =
-          getContext(client).await(() -> getContext(client).openUnconfirmedTable(tableName));
+      TableContext table = getContext(client).await(() -> getContext(client).openTable(tableName));
       List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
       var history =
           getContext(client)

@@ -26,9 +26,14 @@ import picocli.CommandLine.Parameters;
 /** {@code lodestar certs}. It prints the directories that it wrote, never their secrets. */
 @Command(
     name = "certs",
-    description = "Generates certificates and tokens.",
+    description = "Generates and revokes certificates and tokens.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {CertsCommand.Init.class, CertsCommand.Issue.class})
+    subcommands = {
+      CertsCommand.Init.class,
+      CertsCommand.Issue.class,
+      RevocationCommands.Revoke.class,
+      RevocationCommands.ListRevoked.class
+    })
 public final class CertsCommand {
   abstract static class Subcommand implements Callable<Integer> {
     @Option(

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastTableId the highest table id ever assigned
  * @param controller the placement of {@link GroupIds#CONTROLLER}
  * @param nodes by id, removed ones included
+ * @param revokedCallers the sorted names of the clients whose credentials every node refuses
  * @param tables by id, with the dropped ones that still have replicas
  * @param partial whether a bucket that the holder does not host may be {@link
  *     BucketPlacement#UNKNOWN}
@@ -39,7 +41,8 @@ public record ClusterMetadata(
     BucketPlacement controller,
     SortedMap<Integer, NodeMetadata> nodes,
     SortedMap<Integer, TableMetadata> tables,
-    boolean partial) {
+    boolean partial,
+    List<String> revokedCallers) {
 
   /** Receives a group and its placement. */
   public interface PlacementConsumer {
@@ -49,6 +52,7 @@ public record ClusterMetadata(
   public ClusterMetadata {
     nodes = ImmutableSortedMap.copyOfSorted(nodes);
     tables = ImmutableSortedMap.copyOfSorted(tables);
+    revokedCallers = List.copyOf(revokedCallers);
   }
 
   /** Returns version 1 of a new cluster, whose {@code founders} all run the controller. */
@@ -60,7 +64,7 @@ public record ClusterMetadata(
                 node.id(), new NodeMetadata(node, NodeState.ACTIVE, /* partial= */ false, 1)));
     var controller = BucketPlacement.createInitial(List.copyOf(nodes.keySet()), 1);
     return new ClusterMetadata(
-        clusterId, 1, 0, controller, nodes, new TreeMap<>(), /* partial= */ false);
+        clusterId, 1, 0, controller, nodes, new TreeMap<>(), /* partial= */ false, List.of());
   }
 
   /** Returns the metadata that a delta with a {@code baseVersion} of 0 holds. */
@@ -72,7 +76,8 @@ public record ClusterMetadata(
             delta.controller(),
             new TreeMap<>(),
             new TreeMap<>(),
-            delta.partial())
+            delta.partial(),
+            List.of())
         .applyDelta(delta);
   }
 
@@ -248,7 +253,8 @@ public record ClusterMetadata(
         nodes.values().stream().filter(node -> node.version() > baseVersion).toList(),
         List.copyOf(tables.keySet()),
         changedTables,
-        isPartial);
+        isPartial,
+        revokedCallers.isEmpty() ? null : revokedCallers);
   }
 
   /**
@@ -282,7 +288,8 @@ public record ClusterMetadata(
         delta.controller(),
         newNodes,
         newTables,
-        delta.partial() || (partial && delta.baseVersion() > 0));
+        delta.partial() || (partial && delta.baseVersion() > 0),
+        Objects.requireNonNullElse(delta.revokedCallers(), List.of()));
   }
 
   private TableMetadata applyTableDelta(TableDelta delta) {

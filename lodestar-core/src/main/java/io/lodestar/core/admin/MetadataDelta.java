@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableIds the ids of all tables in the metadata, changed or not
  * @param partial whether its tables have only the placement that one node uses
+ * @param revokedCallers all of them, or null if there is none
  */
 public record MetadataDelta(
     UUID clusterId,
@@ -23,7 +24,8 @@ public record MetadataDelta(
     List<NodeMetadata> nodes,
     List<Integer> tableIds,
     List<TableDelta> tables,
-    boolean partial) {
+    boolean partial,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> revokedCallers) {
 
   /**
    * A changed table, with its changed buckets by number.

@@ -83,7 +83,7 @@ final class InboundHandshake extends HandshakeHandler {
       @Nullable ClientMemory memory,
       int endpoint) {
     channel.writeAndFlush(network.createHello(endpoint, "").encode());
-    var connection = new NettyConnection(loop, caller, memory);
+    var connection = new NettyConnection(loop, caller, network.findAuthenticator(), memory);
     connection.setListener(acceptor.accept(endpoint, connection));
     connection.attach(channel);
   }

@@ -9,6 +9,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.runtime.SharedFrame;
+import io.lodestar.core.security.Authenticator;
 import io.lodestar.core.security.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -36,12 +37,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final int READ_PAUSE_BYTES = 8 << 20;
 
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration ACCESS_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NettyEventLoop loop;
   private final Caller caller;
+  private final @Nullable Authenticator authenticator;
 
   /** Null unless this is the inbound connection of a client. */
   private final @Nullable ClientMemory memory;
@@ -69,7 +71,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean tlsHandshakeStarted;
   private boolean closed;
 
-  NettyConnection(NettyEventLoop loop, Caller caller, @Nullable ClientMemory memory) {
+  NettyConnection(
+      NettyEventLoop loop,
+      Caller caller,
+      @Nullable Authenticator authenticator,
+      @Nullable ClientMemory memory) {
+    this.authenticator = authenticator;
     this.loop = loop;
     this.caller = caller;
     this.memory = memory;
@@ -111,21 +118,23 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     requestFlush();
     if (!established.isActive()) {
       abort(null);
-    } else if (caller.expiryEpochSecond() != Caller.NO_EXPIRY) {
-      checkExpiry();
+    } else if (authenticator != null && !caller.isNode()) {
+      checkAccess(authenticator);
     }
   }
 
-  /** Repeats, because timers do not follow a step of the wall clock. */
-  private void checkExpiry() {
+  /** Repeats, because the caller can be revoked, and timers do not follow the wall clock. */
+  private void checkAccess(Authenticator checker) {
     Instant now = Instant.now();
-    if (caller.isExpired(now)) {
-      var notice = new CloseNotice(caller.formatExpiry(), true);
+    String refusal = checker.findRefusal(caller, now);
+    if (refusal != null) {
+      var notice = new CloseNotice(refusal, true);
       closeAfter(notice.encodeFrame(), notice);
     } else {
       expiryTimer =
           loop.schedule(
-              caller.limitToExpiry(now, EXPIRY_CHECK_INTERVAL).toNanos(), this::checkExpiry);
+              caller.limitToExpiry(now, ACCESS_CHECK_INTERVAL).toNanos(),
+              () -> checkAccess(checker));
     }
   }
 

@@ -5,6 +5,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.security.Authenticator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -76,6 +77,14 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
   /** Makes the client connections that are accepted from now on draw on {@code budget}. */
   public void setMemoryBudget(MemoryBudget budget) {
     network.setMemoryBudget(budget);
+  }
+
+  /** See {@link Authenticator#setRevokedClients}. */
+  public void setRevokedClients(List<String> names) {
+    Authenticator authenticator = network.findAuthenticator();
+    if (authenticator != null) {
+      authenticator.setRevokedClients(names);
+    }
   }
 
   /** From now on, refuses connections from and to the nodes of any other cluster. */

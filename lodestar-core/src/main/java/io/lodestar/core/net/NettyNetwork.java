@@ -81,7 +81,7 @@ final class NettyNetwork implements Network {
   public Connection connect(
       EventLoop eventLoop, Address address, int endpoint, ConnectionListener listener) {
     NettyEventLoop loop = (NettyEventLoop) eventLoop;
-    var connection = new NettyConnection(loop, Caller.UNRESTRICTED, null);
+    var connection = new NettyConnection(loop, Caller.UNRESTRICTED, null, null);
     connection.setListener(listener);
     boolean literal =
         NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host());
@@ -150,6 +150,10 @@ final class NettyNetwork implements Network {
           "one side belongs to cluster " + clusterId + ", the other to " + remote.clusterId(),
           true);
     }
+  }
+
+  @Nullable Authenticator findAuthenticator() {
+    return authenticator;
   }
 
   boolean requiresTls() {

@@ -4,6 +4,7 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import javax.naming.InvalidNameException;
@@ -11,6 +12,7 @@ import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a {@link Caller} from a token or a client certificate. In a certificate's subject, the
@@ -23,6 +25,7 @@ public final class Authenticator {
 
   private final List<PublicKey> authorityKeys;
   private final Set<String> revokedCallers;
+  private volatile Set<String> revokedClients = Set.of();
 
   public Authenticator(Credentials credentials, Set<String> revokedCallers) {
     authorityKeys =
@@ -37,13 +40,30 @@ public final class Authenticator {
       throws AuthenticationException {
     Caller caller =
         token.isEmpty() ? readCertificate(session) : Tokens.verify(token, authorityKeys);
-    if (caller.isExpired(now)) {
-      throw new AuthenticationException(caller.formatExpiry());
-    }
-    if (revokedCallers.contains(caller.name())) {
-      throw new AuthenticationException("the credentials of '" + caller.name() + "' are revoked");
+    String refusal = findRefusal(caller, now);
+    if (refusal != null) {
+      throw new AuthenticationException(refusal);
     }
     return caller;
+  }
+
+  /**
+   * Replaces the names that the cluster has revoked. They do not apply to nodes, which could
+   * otherwise never undo a mistake.
+   */
+  public void setRevokedClients(Collection<String> names) {
+    revokedClients = Set.copyOf(names);
+  }
+
+  /** Returns why {@code caller} has no access any more, or null if it has. */
+  public @Nullable String findRefusal(Caller caller, Instant now) {
+    if (caller.isExpired(now)) {
+      return caller.formatExpiry();
+    }
+    return revokedCallers.contains(caller.name())
+            || (revokedClients.contains(caller.name()) && !caller.isNode())
+        ? "the credentials of '" + caller.name() + "' are revoked"
+        : null;
   }
 
   private static Caller readCertificate(SSLSession session) throws AuthenticationException {

@@ -158,7 +158,13 @@ class HistoryFaultIT {
           "stock",
           new RestoreOptions(
               timeAfterLoss, 0, /* tieredOnly= */ true, /* skipsOldHistory= */ false));
-      TableInfo restored = admin.restoreTable("stock", "stock", null, 0);
+      assertThatThrownBy(() -> admin.restoreTable("stock", "stock", null, 0))
+          .hasMessageContainingAll("may lack its last changes", "--tiered-only");
+      TableInfo restored =
+          admin.restoreTable(
+              "stock",
+              "stock",
+              new RestoreOptions(null, 0, /* tieredOnly= */ true, /* skipsOldHistory= */ false));
       assertThat(restored.uuid()).isNotEqualTo(original.getTable().getInfo().uuid());
       assertThatThrownBy(() -> admin.restoreTable("stock", "stock", null, 0))
           .hasMessageContaining("already exists");

@@ -62,6 +62,16 @@ class ScanPositionIT {
           assertThatThrownBy(() -> scanRows(table, diverged))
               .hasMessageContaining("has another change at offset " + index);
         }
+
+        // The leader of a restored table knows only the terms that history has kept.
+        client.getAdmin().restoreTable("copy", "terms", null, 0);
+        Table copy = client.openTable("copy");
+        TablePosition bare = TablePosition.ofBareOffsets(positions.getFirst().getOffsets());
+        TablePosition forgotten =
+            bare.bindToTable(copy.getInfo()).withTerms(positions.getFirst().getTerms());
+        assertThatThrownBy(() -> scanRows(copy, forgotten))
+            .hasMessageContainingAll("so has its leader", "bare offsets, such as 0:1");
+        assertThat(scanRows(copy, bare)).hasSize(1);
       }
     }
   }

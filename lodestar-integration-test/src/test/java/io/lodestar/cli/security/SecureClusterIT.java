@@ -288,6 +288,39 @@ class SecureClusterIT {
   }
 
   @Test
+  void revocationEndsAccessOnOpenConnectionsUntilItIsUndone() {
+    CliRun.run(
+            "",
+            "certs",
+            "issue",
+            "leaver",
+            "--token",
+            "--grant=read:orders",
+            "--dir=" + certificates)
+        .expectExitCode(0);
+    assertDenied(run("leaver", "", "certs", "revoke", "reader"), "admin");
+    assertThat(run("admin", "", "certs", "revoke", "admin").err()).contains("cannot revoke itself");
+    try (Lodestar leaver = connect("leaver")) {
+      ChangeStream stream =
+          leaver
+              .openTable("orders")
+              .openStream(StreamOptions.DEFAULT.withStart(StreamStart.LATEST));
+
+      run("admin", "", "certs", "revoke", "leaver").expectExitCode(0);
+
+      assertThatThrownBy(() -> stream.nextChange(Duration.ofMinutes(1)))
+          .hasMessageContaining("revoked");
+    }
+    assertThat(run("leaver", KEY, "get", "orders").expectExitCode(1).err()).contains("revoked");
+    assertThat(sendHttp("leaver", "orders/changes", null)).contains("401", "revoked");
+    assertThat(run("admin", "", "certs", "list-revoked").getField("name"))
+        .containsExactly("leaver");
+
+    run("admin", "", "certs", "revoke", "leaver", "--undo").expectExitCode(0);
+    run("leaver", KEY, "get", "orders").expectExitCode(0);
+  }
+
+  @Test
   void planExpiresWithTheCredentialsThatObtainedIt() {
     CliRun.run(
             "",

@@ -75,7 +75,8 @@ final class GatewayConnection {
     long nowNanos = System.nanoTime();
     if (caller == null
         ? nowNanos - acceptNanos > AUTHENTICATION_TIMEOUT.toNanos()
-        : nowNanos - deadlineNanos > 0 || caller.isExpired(Instant.now())) {
+        : nowNanos - deadlineNanos > 0
+            || (tls != null && tls.authenticator().findRefusal(caller, Instant.now()) != null)) {
       close();
     }
   }

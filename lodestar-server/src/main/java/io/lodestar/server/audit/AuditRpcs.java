@@ -36,6 +36,11 @@ public final class AuditRpcs {
       RpcMethod.of(
           "audit.getAgreement", AgreementRequest.class, AgreementResponse.class, Permission.NODE);
 
+  /** Audits the called replica next, with its own read of history's base. */
+  static final RpcMethod<RecheckRequest, RecheckResponse> RECHECK_INDEX =
+      RpcMethod.of(
+          "audit.recheckIndex", RecheckRequest.class, RecheckResponse.class, Permission.NODE);
+
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(12);
   private static final long PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -90,6 +95,10 @@ public final class AuditRpcs {
   record DigestRequest(long groupId, KeySample sample) {}
 
   record IndexDigest(int epoch, long endOffset, Digest digest) {}
+
+  record RecheckRequest(long groupId, int epoch, long minEndOffset) {}
+
+  record RecheckResponse(boolean agreesWithHistory) {}
 
   record AgreementRequest(int formatVersion, UUID tableUuid, long groupId) {}
 

@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.audit.AuditRpcs.RecheckRequest;
+import io.lodestar.server.audit.AuditRpcs.RecheckResponse;
 import io.lodestar.server.audit.ReplicaAudit.Agreement;
 import io.lodestar.server.audit.ReplicaAudit.IndexChecksum;
 import io.lodestar.server.bucket.Bucket;
@@ -17,6 +21,7 @@ import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.Throttle;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.disk.Disk;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +53,10 @@ public final class ContinuousAuditor {
     long notBeforeNanos;
     long retryDelayNanos;
     int failureCount;
+    boolean awaitsPeers;
+
+    /** The peers that differ from history, and wait for this replica's next result. */
+    final List<Recheck> rechecks = new ArrayList<>();
 
     Entry(ReplicaAudit audit, long notBeforeNanos) {
       this.audit = audit;
@@ -55,9 +64,11 @@ public final class ContinuousAuditor {
     }
 
     boolean isRetry() {
-      return audit.isDifferent() || failureCount > 0;
+      return audit.isDifferent() || failureCount > 0 || !rechecks.isEmpty();
     }
   }
+
+  private record Recheck(RecheckRequest request, CompletableFuture<RecheckResponse> result) {}
 
   private final NodeContext node;
   private final Shard shard;
@@ -94,6 +105,7 @@ public final class ContinuousAuditor {
   /** Lets the other replicas read this shard's agreements. */
   public void registerRpcs() {
     shard.getRpcServer().registerImmediate(AuditRpcs.GET_AGREEMENT, (r, _) -> getAgreement(r));
+    shard.getRpcServer().register(AuditRpcs.RECHECK_INDEX, (request, _) -> recheckIndex(request));
   }
 
   /** Reads the stored progress, and then audits until the shard closes. */
@@ -159,6 +171,17 @@ public final class ContinuousAuditor {
                 && request.tableUuid().equals(entry.audit.tableUuid())
             ? entry.audit.agreement()
             : null);
+  }
+
+  private CompletableFuture<RecheckResponse> recheckIndex(RecheckRequest request) {
+    Entry entry = entries.get(request.groupId());
+    if (entry == null || entry.audit.isDifferent()) {
+      return completedFuture(new RecheckResponse(false));
+    }
+    var recheck = new Recheck(request, new CompletableFuture<>());
+    entry.rechecks.add(recheck);
+    entry.notBeforeNanos = getNanoTime();
+    return recheck.result();
   }
 
   /**
@@ -252,10 +275,68 @@ public final class ContinuousAuditor {
   private CompletableFuture<ReplicaAudit> compareWithHistory(Bucket bucket) {
     Entry entry = getEntry(bucket);
     IndexChecksum index = requireNonNull(entry.audit.pending());
+    List<Recheck> rechecks =
+        entry.rechecks.stream()
+            .filter(
+                recheck ->
+                    index.endOffset() >= recheck.request().minEndOffset()
+                        || index.epoch() > recheck.request().epoch())
+            .toList();
+    // A peer's agreement can predate the file that caused a difference.
+    boolean readsBase = entry.audit.isDifferent() || !rechecks.isEmpty();
     return new HistoryComparison(
             node, history, createDigester(bucket), bucket.getChangelog(), index)
-        .run(entry.audit)
-        .thenApply(agreement -> recordOutcome(bucket, entry, index, agreement));
+        .run(entry.audit, readsBase)
+        .thenApply(
+            agreement -> {
+              for (Recheck recheck : rechecks) {
+                boolean isSameEpoch = index.epoch() == recheck.request().epoch();
+                recheck
+                    .result()
+                    .complete(new RecheckResponse(agreement.isPresent() && isSameEpoch));
+              }
+              entry.rechecks.removeAll(rechecks);
+              return recordOutcome(bucket, entry, index, agreement);
+            });
+  }
+
+  /** If a peer differs too, history may be wrong, and a rebuild would copy the error. */
+  private void rebuildIfPeersAgree(Bucket bucket, Entry entry, IndexChecksum index) {
+    ClusterMetadata metadata = node.metadata().get();
+    BucketPlacement placement = metadata.findPlacement(bucket.getGroupId());
+    if (placement == null || entry.awaitsPeers) {
+      return;
+    }
+    var request = new RecheckRequest(bucket.getGroupId(), index.epoch(), index.endOffset());
+    entry.awaitsPeers = true;
+    Futures.collectAll(
+            placement.replicas().stream()
+                .filter(nodeId -> nodeId != node.self().id())
+                .map(metadata::getNode)
+                .map(
+                    peer ->
+                        AuditRpcs.callWhileAlive(
+                            node.rpcClient(),
+                            shard.getLoop(),
+                            peer.address(),
+                            GroupIds.getShard(request.groupId(), peer.shardCount()),
+                            AuditRpcs.RECHECK_INDEX,
+                            request))
+                .toList())
+        .whenCompleteAsync(
+            (answers, failure) -> {
+              entry.awaitsPeers = false;
+              if (failure != null
+                  || answers.isEmpty()
+                  || !answers.stream().allMatch(RecheckResponse::agreesWithHistory)) {
+                LOG.error("Bucket {} keeps its index: not all peers agree with history", bucket);
+              } else if (!bucket.isClosed() && !bucket.isDropped() && entry.audit.isDifferent()) {
+                LOG.error(
+                    "Rebuilding the index of bucket {}: its peers agree with history", bucket);
+                bucket.discardIndex();
+              }
+            },
+            shard.getLoop());
   }
 
   private ReplicaAudit recordOutcome(
@@ -277,6 +358,7 @@ public final class ContinuousAuditor {
         bucket.getTable().name(),
         bucket.getBucket());
     delayRetry(entry);
+    rebuildIfPeersAgree(bucket, entry, index);
     return entry.audit.withDifference();
   }
 
@@ -302,6 +384,13 @@ public final class ContinuousAuditor {
   }
 
   private void updateEntries() {
+    entries.forEach(
+        (groupId, entry) -> {
+          if (!isHosted(groupId)) {
+            entry.rechecks.forEach(
+                recheck -> recheck.result().complete(new RecheckResponse(false)));
+          }
+        });
     hasUnsavedChanges |= entries.keySet().removeIf(groupId -> !isHosted(groupId));
     long nowMicros = getNowMicros();
     for (Bucket bucket : listBuckets()) {

@@ -58,8 +58,11 @@ final class HistoryComparison {
     bucket = changelog.getBucket();
   }
 
-  /** Completes with the agreement, or with nothing if history differs. */
-  CompletableFuture<Optional<Agreement>> run(ReplicaAudit audit) {
+  /**
+   * Completes with the agreement, or with nothing if history differs. With {@code readsBase}, it
+   * continues from no peer.
+   */
+  CompletableFuture<Optional<Agreement>> run(ReplicaAudit audit, boolean readsBase) {
     long ownGeneration = audit.agreement() == null ? 0 : audit.agreement().generation();
     return fetchPeerAgreements()
         .thenCompose(
@@ -67,10 +70,9 @@ final class HistoryComparison {
               long nextGeneration =
                   peers.stream().mapToLong(Agreement::generation).reduce(ownGeneration, Math::max)
                       + 1;
-              // A peer's agreement can predate the file that caused a difference.
               Optional<Agreement> shared =
                   peers.stream()
-                      .filter(peer -> !audit.isDifferent() && peer.generation() > ownGeneration)
+                      .filter(peer -> !readsBase && peer.generation() > ownGeneration)
                       .filter(peer -> peer.index().endOffset() <= expected.endOffset())
                       .max(Comparator.comparingLong(peer -> peer.index().endOffset()));
               return shared

@@ -559,6 +559,11 @@ public final class Bucket implements StateMachine {
     return !diverged && context.index().isFlushFailing() && checkIndexFull();
   }
 
+  /** Stops serving from the index, and rebuilds it from the peers or from history. */
+  public void discardIndex() {
+    rows.clear();
+  }
+
   public TableInfo getTable() {
     return table;
   }

@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.RevocationRpcs;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -95,6 +96,11 @@ public final class Controller {
                 .tables()
                 .dropTable(request, node.controlLoop().getCurrentTimeMicros())
                 .thenCompose(current.dropper()::awaitFences));
+    registerLeaderRpc(
+        RevocationRpcs.SET_REVOCATION,
+        (request, context) ->
+            RevocationAdmin.setRevocation(
+                requireNonNull(leader).leadership(), request, context.caller()));
     registerRpc(AdminRpcs.ALTER_COLUMNS, this::alterColumns);
     registerLeaderRpc(AdminRpcs.RENAME_TABLE, this::renameTable);
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);

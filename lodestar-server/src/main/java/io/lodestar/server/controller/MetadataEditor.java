@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the next version of the {@link ClusterMetadata}. */
@@ -30,6 +31,7 @@ public final class MetadataEditor {
   private final SortedMap<Integer, NodeMetadata> nodes;
   private final SortedMap<Integer, TableMetadata> tables;
   private final Map<Integer, List<BucketPlacement>> editedBuckets = new TreeMap<>();
+  private final Set<String> revokedCallers;
   private BucketPlacement controller;
   private int lastTableId;
   private boolean changed;
@@ -43,6 +45,7 @@ public final class MetadataEditor {
     this.version = version;
     nodes = new TreeMap<>(base.nodes());
     tables = new TreeMap<>(base.tables());
+    revokedCallers = new TreeSet<>(base.revokedCallers());
     controller = base.controller();
     lastTableId = base.lastTableId();
   }
@@ -80,6 +83,16 @@ public final class MetadataEditor {
       NodeMetadata old = requireNonNull(nodes.get(nodeId));
       nodes.put(nodeId, new NodeMetadata(old.info(), old.state(), partial, version));
       changed = true;
+    }
+  }
+
+  void setRevoked(String callerName, boolean isRevoked) {
+    // A new version records the request even if nothing changes, so a late copy has no effect.
+    changed = true;
+    if (isRevoked) {
+      revokedCallers.add(callerName);
+    } else {
+      revokedCallers.remove(callerName);
     }
   }
 
@@ -163,7 +176,14 @@ public final class MetadataEditor {
           tables.put(tableId, new TableMetadata(old.info(), buckets, old.drop(), version));
         });
     return new ClusterMetadata(
-        base.clusterId(), version, lastTableId, controller, nodes, tables, /* partial= */ false);
+        base.clusterId(),
+        version,
+        lastTableId,
+        controller,
+        nodes,
+        tables,
+        /* partial= */ false,
+        List.copyOf(revokedCallers));
   }
 
   private boolean isPartial(int nodeId) {

@@ -105,6 +105,10 @@ final class HistoryLeader {
     return dropRetention.purgeTable(request).thenCompose(_ -> restorer.cancelRestore(request));
   }
 
+  CompletableFuture<Empty> advanceGeneration() {
+    return context.getGenerations().advanceGeneration();
+  }
+
   DropRetention getDropRetention() {
     return dropRetention;
   }

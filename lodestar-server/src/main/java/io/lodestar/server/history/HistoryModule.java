@@ -18,6 +18,7 @@ import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
+import io.lodestar.server.history.commit.LeaderSuccession;
 import io.lodestar.server.history.commit.TablePublisher;
 import io.lodestar.server.history.commit.TaskWorker;
 import io.lodestar.server.history.commit.TieringRpcs;
@@ -63,6 +64,25 @@ final class HistoryModule implements ControllerModule {
         (_, _) ->
             CompletableFuture.completedFuture(
                 new StoreMonitor.CurrentGeneration(state.findGeneration())));
+    context.registerLeaderRpc(
+        LeaderSuccession.ADVANCE_GENERATION,
+        (_, _) ->
+            getLeader()
+                .advanceGeneration()
+                .thenApply(_ -> new StoreMonitor.CurrentGeneration(state.findGeneration())));
+    context.registerLeaderRpc(
+        LeaderSuccession.PUBLISH_COMMIT,
+        (commit, _) -> getPublisher(commit.command().publish().tableId()).adoptCommit(commit));
+    context.registerLeaderRpc(
+        TableConfirmer.CONFIRM_TABLE,
+        (table, _) ->
+            context
+                .confirmLeadership()
+                .thenApply(
+                    confirmation -> {
+                      PlanHandler.checkTableExists(context.getMetadata(), table);
+                      return confirmation;
+                    }));
     context.registerLeaderRpc(
         BaseRepairer.REPORT_BASES,
         (report, _) ->

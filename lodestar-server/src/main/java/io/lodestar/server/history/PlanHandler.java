@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryPlan;
@@ -34,9 +35,11 @@ final class PlanHandler {
   private static final Duration MIN_URL_LIFETIME = Duration.ofSeconds(1);
 
   private final HistoryService service;
+  private final TableConfirmer confirmer;
 
   PlanHandler(HistoryService service) {
     this.service = service;
+    confirmer = new TableConfirmer(service.getNode());
   }
 
   void registerRpcs(RpcServer server) {
@@ -137,19 +140,28 @@ final class PlanHandler {
     TableInfo table = resolveTable(reference, context);
     EventLoop loop = service.getNode().controlLoop();
     long arrivalNanos = loop.getNanoTime();
-    return service.readBlobStore(
-        () -> {
-          // Its caller has given up, and may have sent the same request again.
-          if (loop.getNanoTime() - arrivalNanos >= context.timeoutNanos()) {
-            throw new RpcException(
-                RpcError.UNAVAILABLE, "the request timed out behind other reads of the blob store");
-          }
-          return reading.apply(service.getReader().openRecentIndex(table, acceptsRecentHead));
-        });
+    CompletableFuture<R> read =
+        service.readBlobStore(
+            () -> {
+              // Its caller has given up, and may have sent the same request again.
+              if (loop.getNanoTime() - arrivalNanos >= context.timeoutNanos()) {
+                throw new RpcException(
+                    RpcError.UNAVAILABLE,
+                    "the request timed out behind other reads of the blob store");
+              }
+              return reading.apply(service.getReader().openRecentIndex(table, acceptsRecentHead));
+            });
+    return confirmer.confirmTable(reference).thenCompose(_ -> read);
   }
 
   private TableInfo resolveTable(TableReference reference, RpcContext context) {
-    ClusterMetadata metadata = service.getNode().metadata().get();
+    TableInfo table = checkTableExists(service.getNode().metadata().get(), reference);
+    context.checkPermission(Permission.READ, table.name());
+    return table;
+  }
+
+  @CanIgnoreReturnValue
+  static TableInfo checkTableExists(ClusterMetadata metadata, TableReference reference) {
     TableMetadata table = metadata.findTable(reference.id());
     if (table == null && !metadata.isTableDropped(reference.id())) {
       throw new RpcException(
@@ -158,7 +170,6 @@ final class PlanHandler {
     if (table == null || !table.info().uuid().equals(reference.uuid())) {
       throw new RpcException(RpcError.NOT_FOUND, "table " + reference.uuid() + " was dropped");
     }
-    context.checkPermission(Permission.READ, table.info().name());
     return table.info();
   }
 }

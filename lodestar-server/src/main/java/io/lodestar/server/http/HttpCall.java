@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.lodestar.core.rpc.Json;
+import io.lodestar.core.security.Authenticator;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import java.io.BufferedOutputStream;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP request and its response. */
 public final class HttpCall {
@@ -36,8 +38,11 @@ public final class HttpCall {
   private final HttpExchange exchange;
   private final String rawPath;
   private final Caller caller;
+  private final @Nullable Authenticator authenticator;
 
-  HttpCall(HttpExchange exchange, String rawPath, Caller caller) {
+  HttpCall(
+      HttpExchange exchange, String rawPath, Caller caller, @Nullable Authenticator authenticator) {
+    this.authenticator = authenticator;
     this.exchange = exchange;
     this.rawPath = rawPath;
     this.caller = caller;
@@ -104,7 +109,7 @@ public final class HttpCall {
     if (!exchange.copyBody(body, maxBytes, onGrowth)) {
       throw new HttpException(413, "the request body exceeds the limit of " + maxBytes + " bytes");
     }
-    checkExpiry();
+    checkAccess();
     return body.toByteArray();
   }
 
@@ -163,15 +168,17 @@ public final class HttpCall {
     return new FilterOutputStream(exchange.openChunkedResponse(status)) {
       @Override
       public void write(byte[] array, int offset, int length) throws IOException {
-        checkExpiry();
+        checkAccess();
         out.write(array, offset, length);
       }
     };
   }
 
-  private void checkExpiry() {
-    if (caller.isExpired(Instant.now())) {
-      throw new HttpException(401, caller.formatExpiry());
+  private void checkAccess() {
+    String refusal =
+        authenticator == null ? null : authenticator.findRefusal(caller, Instant.now());
+    if (refusal != null) {
+      throw new HttpException(401, refusal);
     }
   }
 

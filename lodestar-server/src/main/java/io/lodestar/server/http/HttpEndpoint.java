@@ -67,7 +67,9 @@ public final class HttpEndpoint implements AutoCloseable {
           String subpath = path.substring(route.prefix().length());
           return route
               .handler()
-              .handle(new HttpCall(exchange, subpath, authenticateCaller(exchange)), body);
+              .handle(
+                  new HttpCall(exchange, subpath, authenticateCaller(exchange), authenticator),
+                  body);
         }
       }
       throw new HttpException(404, "no inline handler for the path " + path);
@@ -194,7 +196,7 @@ public final class HttpEndpoint implements AutoCloseable {
       if (failure.getStatus() == 500) {
         LOG.warn("Request for {} failed", exchange.getUri().getRawPath(), e);
       }
-      new HttpCall(exchange, "", createAnonymousCaller())
+      new HttpCall(exchange, "", createAnonymousCaller(), authenticator)
           .sendJson(failure.getStatus(), failure.describe());
     }
   }
@@ -227,7 +229,9 @@ public final class HttpEndpoint implements AutoCloseable {
       if (path.equals(prefix) || path.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
         Route route = entry.getValue();
         Caller caller = route.anonymous() ? createAnonymousCaller() : authenticateCaller(exchange);
-        route.handler().handle(new HttpCall(exchange, path.substring(prefix.length()), caller));
+        route
+            .handler()
+            .handle(new HttpCall(exchange, path.substring(prefix.length()), caller, authenticator));
         return;
       }
     }
@@ -249,6 +253,13 @@ public final class HttpEndpoint implements AutoCloseable {
       if (!hostName.equals("localhost") && !InetAddresses.isInetAddress(hostName)) {
         throw new HttpException(403, "this server answers only to 'localhost' and to IP addresses");
       }
+    }
+  }
+
+  /** See {@link Authenticator#setRevokedClients}. */
+  public void setRevokedClients(List<String> names) {
+    if (authenticator != null) {
+      authenticator.setRevokedClients(names);
     }
   }
 

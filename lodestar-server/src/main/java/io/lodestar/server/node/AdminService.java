@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.RevocationRpcs;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.NodeInfo;
@@ -78,6 +79,9 @@ final class AdminService {
     server.register(
         AdminRpcs.GET_CLUSTER_STATUS,
         (_, context) -> getStatus().thenApply(status -> status.restrictTo(context.caller())));
+    server.registerImmediate(
+        RevocationRpcs.LIST_REVOKED_CALLERS,
+        (_, _) -> new RevocationRpcs.RevokedCallers(cache.getMetadata().revokedCallers()));
     server.register(
         NodeRpcs.GET_REPORT,
         (request, _) ->

@@ -304,6 +304,7 @@ public final class Node {
     var newCache =
         new MetadataCache(loop, storeExecutor, store, metadata, lostNodes, this::onMetadataChanged);
     cache = newCache;
+    listener.onRevocationsUpdated(metadata.revokedCallers());
     new SeedVerifier(
             config,
             metadata.clusterId(),
@@ -351,6 +352,7 @@ public final class Node {
   private void onMetadataChanged() {
     MetadataCache current = requireNonNull(cache);
     Member started = member;
+    listener.onRevocationsUpdated(current.getMetadata().revokedCallers());
     if (current.hasNodeLeft(self.id())) {
       listener.onFailure(new NodeRemovedException(self.id()));
     } else if (started != null) {

@@ -1,11 +1,15 @@
 package io.lodestar.server.node;
 
+import java.util.List;
 import java.util.UUID;
 
 /** Receives the events of a {@link Node}, on its control loop. */
 public interface NodeListener {
   /** Reports the node's cluster, before any replica opens. */
   default void onClusterJoined(UUID clusterId) {}
+
+  /** Reports the clients that the cluster has revoked, before the start and with each change. */
+  default void onRevocationsUpdated(List<String> callerNames) {}
 
   /** Reports that the replicas are open and every call is served. */
   default void onStarted() {}

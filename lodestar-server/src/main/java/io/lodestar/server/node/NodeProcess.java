@@ -89,6 +89,14 @@ final class NodeProcess implements NodeListener {
   }
 
   @Override
+  public void onRevocationsUpdated(List<String> callerNames) {
+    environment.setRevokedClients(callerNames);
+    if (http != null) {
+      http.setRevokedClients(callerNames);
+    }
+  }
+
+  @Override
   public void onStarted() {
     usage.registerRpc(node.findContext().orElseThrow());
     if (http != null && monitor != null) {

@@ -97,9 +97,6 @@ final class InboundLink {
 
   void tick(int timeoutTicks) {
     if (++silentTicks > timeoutTicks) {
-      if (!ledGroups.isEmpty()) {
-        peers.getTimeout().recordTimeout(nodeId);
-      }
       close();
     }
   }

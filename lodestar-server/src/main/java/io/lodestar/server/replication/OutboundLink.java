@@ -123,7 +123,7 @@ final class OutboundLink implements ConnectionListener {
   }
 
   boolean isSilent() {
-    return silentTicks > peers.getTimeout().getTicks();
+    return silentTicks > options.electionTicks();
   }
 
   /** Returns 0 unless the link is answering. */
@@ -243,10 +243,7 @@ final class OutboundLink implements ConnectionListener {
       if (ticksSinceAnswer >= options.retryTicks()) {
         connectIfDisconnected();
       }
-    } else if (ticksSinceAnswer > peers.getTimeout().getTicks()) {
-      if (reachable && !ledGroups.isEmpty()) {
-        peers.getTimeout().recordTimeout(node.id());
-      }
+    } else if (ticksSinceAnswer > options.electionTicks()) {
       if (reachable && !unansweredRounds.isEmpty()) {
         long nowNanos = peers.getNanoTime();
         delay.addSample(nowNanos, nowNanos - unansweredRounds.getFirst().startNanos());
@@ -344,7 +341,7 @@ final class OutboundLink implements ConnectionListener {
         || requireNonNull(connections).messages.getConnection().isTlsHandshakePending()) {
       deliveredByteCount = byteCount;
       ticksSinceDelivery = 0;
-    } else if (ticksSinceDelivery > peers.getTimeout().getTicks() + options.retryTicks()) {
+    } else if (ticksSinceDelivery > options.electionTicks() + options.retryTicks()) {
       awaitingPadding = true;
       fail("it answers heartbeats, but receives no messages");
       return false;
@@ -361,7 +358,6 @@ final class OutboundLink implements ConnectionListener {
     if (!reachable || canAcknowledge != peerCanAcknowledge) {
       reachable = true;
       peerCanAcknowledge = canAcknowledge;
-      peers.getTimeout().recordContact(node.id());
       logger.info(
           "Node {} endpoint {} is {}",
           node.id(),
@@ -379,7 +375,7 @@ final class OutboundLink implements ConnectionListener {
       replyByteCount = byteCount;
       ticksSinceReply = 0;
     }
-    return ticksSinceReply <= peers.getTimeout().getTicks() + options.retryTicks();
+    return ticksSinceReply <= options.electionTicks() + options.retryTicks();
   }
 
   private boolean isCurrent(Connection connection) {

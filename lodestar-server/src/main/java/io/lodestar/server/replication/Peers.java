@@ -45,7 +45,6 @@ final class Peers {
   private final RaftOptions options;
   private final PeerListener listener;
   private final HeartbeatPacer heartbeats;
-  private final LinkTimeout timeout;
   private final Int2ObjectMap<PeerNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
   private final List<OutboundLink> outboundLinks = new ArrayList<>();
   private final Long2ObjectMap<InboundLink> inboundLinks = new Long2ObjectLinkedOpenHashMap<>();
@@ -72,17 +71,7 @@ final class Peers {
     this.directory = directory;
     this.options = options.raft();
     this.listener = listener;
-    timeout =
-        new LinkTimeout(
-            options.raft().electionTicks(),
-            identity.endpoint() == Network.CONTROL_ENDPOINT
-                ? LinkTimeout.MAX_CONTROLLER_DOUBLING_COUNT
-                : 0);
     heartbeats = new HeartbeatPacer(loop, options.confirmationIntervalNanos(), outboundLinks, this);
-  }
-
-  LinkTimeout getTimeout() {
-    return timeout;
   }
 
   PeerListener getListener() {
@@ -206,11 +195,10 @@ final class Peers {
   }
 
   void tick() {
-    timeout.tick();
     closeOutdatedLinks();
     // Listeners may open further links.
     List.copyOf(outboundLinks).forEach(OutboundLink::tick);
-    inboundLinks.values().forEach(link -> link.tick(timeout.getTicks()));
+    inboundLinks.values().forEach(link -> link.tick(options.electionTicks()));
     inboundLinks.values().removeIf(InboundLink::isClosed);
     updateRoundTrip();
   }
@@ -278,7 +266,6 @@ final class Peers {
     if (link == null || link.isClosed()) {
       link = new InboundLink(nodeId, this);
       inboundLinks.put(hello.linkId(), link);
-      timeout.recordContact(nodeId);
       reconnect(nodeId);
       listener.onPeerReset(nodeId);
     }

@@ -183,11 +183,6 @@ public final class ClientContext {
         new TableOpener(this, name, uuid).openTable(), ClientContext::newClosedException);
   }
 
-  /** Like {@link #openTable}, for diagnostics: during an outage, it may return a dropped table. */
-  public CompletableFuture<TableContext> openUnconfirmedTable(String name) {
-    return fetchRouting(name, null).thenApplyAsync(this::adoptRouting, loop);
-  }
-
   /**
    * Tells an open table about a definition that an administration call returned. On the loop only.
    */

@@ -113,7 +113,8 @@ public final class PositionVerifier {
 
   /**
    * Throws if another term wrote the last change of {@code position}, whose offsets are in history.
-   * A term that precedes {@code historyTerms} is compared with its leader's, if that answers.
+   * A term that precedes {@code historyTerms} is compared with its leader's. If that has forgotten
+   * it too, or does not answer, nothing shows that history has the position's changes.
    */
   public static void verifyTieredTerms(
       TableContext table, TablePosition position, Map<Integer, TermLog> historyTerms) {
@@ -133,16 +134,31 @@ public final class PositionVerifier {
       return;
     }
     TablePosition undecided = position.selectBuckets(undecidedBuckets);
-    table
-        .getClient()
-        .await(() -> queryLeaders(table, undecided, List.of()))
-        .forEach(
-            (bucket, answer) ->
-                checkTerm(
-                    bucket,
-                    undecided.getOffset(bucket),
-                    undecided.getTerms().getOrDefault(bucket, TermLog.UNKNOWN),
-                    answer.term()));
+    Duration timeout = table.getClient().getConfig().requestTimeout();
+    Map<Integer, BucketOffsets> answers =
+        table.getClient().await(() -> OffsetQuery.findEndsAndTerms(table, undecided, timeout));
+    for (int bucket : undecidedBuckets) {
+      BucketOffsets answer = answers.get(bucket);
+      long offset = undecided.getOffset(bucket);
+      if (answer == null || !TermLog.isKnown(answer.term())) {
+        throw new LodestarException(
+            answer == null ? ErrorCode.UNAVAILABLE : ErrorCode.FAILED_PRECONDITION,
+            String.format(
+                "history has forgotten the term of offset %d in bucket %d, and %s, so the position"
+                    + " may be from lost or restored disks; to scan history as it is up to those"
+                    + " offsets, give them as bare offsets, such as %d:%d",
+                offset - 1,
+                bucket,
+                answer == null ? "its leader does not answer" : "so has its leader",
+                bucket,
+                offset));
+      }
+      checkTerm(
+          bucket,
+          offset,
+          undecided.getTerms().getOrDefault(bucket, TermLog.UNKNOWN),
+          answer.term());
+    }
   }
 
   /**

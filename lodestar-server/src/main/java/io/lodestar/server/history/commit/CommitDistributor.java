@@ -118,7 +118,7 @@ final class CommitDistributor {
    */
   private CompletableFuture<Commit> confirmCommit(TableStore store, Commit commit) {
     return context
-        .getGenerations()
+        .getSuccession()
         .advanceGeneration()
         .thenCompose(
             _ ->

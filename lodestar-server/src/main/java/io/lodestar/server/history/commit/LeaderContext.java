@@ -54,6 +54,7 @@ public final class LeaderContext {
   private final CommitScheduler recoveryScheduler;
   private final CommitScheduler idleRecoveryScheduler;
   private final CommitDistributor distributor = new CommitDistributor(this);
+  private final LeaderSuccession succession;
   private boolean closed;
 
   public LeaderContext(NodeHistory service, ControllerContext controller, HistoryState state) {
@@ -62,6 +63,7 @@ public final class LeaderContext {
     this.state = state;
     claimer = new StoreClaimer(this, service.getUncheckedBlobStore());
     generations = new GenerationAdvancer(this, service.getReader().getStore().getBlobStore());
+    succession = new LeaderSuccession(this);
     commitScheduler = new CommitScheduler(this, COMMIT_CYCLE_SECONDS, MAX_COMMIT_COUNT);
     recoveryScheduler = new CommitScheduler(this, COMMIT_CYCLE_SECONDS, MAX_RECOVERY_COUNT);
     idleRecoveryScheduler =
@@ -79,6 +81,10 @@ public final class LeaderContext {
 
   CommitDistributor getDistributor() {
     return distributor;
+  }
+
+  LeaderSuccession getSuccession() {
+    return succession;
   }
 
   public GenerationAdvancer getGenerations() {
@@ -198,7 +204,7 @@ public final class LeaderContext {
             : service.getCommitExecutor();
     return Futures.callBlocking(
             executor, getLoop(), () -> Commit.write(parent, update, commitContext))
-        .thenCompose(commit -> generations.advanceGeneration().thenApply(_ -> commit))
+        .thenCompose(commit -> succession.advanceGeneration().thenApply(_ -> commit))
         .thenCompose(
             commit ->
                 Futures.callBlocking(

@@ -45,7 +45,8 @@ import org.slf4j.LoggerFactory;
  * <p>A commit has three steps: write the new head and its objects, publish the head in the
  * controller's log, write its marker. The next commit starts only after the third, which keeps the
  * markers consecutive. After a failure at any step the publisher deletes nothing, and starts again
- * from what the controller has published.
+ * from what the controller has published. If the term ends during a commit of accepted files, its
+ * {@linkplain LeaderSuccession successor} publishes it.
  */
 public final class TablePublisher {
   private static final Logger LOG = LoggerFactory.getLogger(TablePublisher.class);
@@ -213,9 +214,7 @@ public final class TablePublisher {
     }
     Commit parent = findMarkedCommit();
     if (parent == null) {
-      return mayResume && context.getState().isConfirmed(table.id()) && marked == null
-          ? this::resume
-          : this::recover;
+      return mayResume && context.getState().isConfirmed(table.id()) ? this::resume : this::recover;
     }
     if (needsRelocation) {
       // Any other commit could record the new location, and so hide the old manifests.
@@ -367,6 +366,14 @@ public final class TablePublisher {
             "the controller has not yet read the history of table '" + table.name() + "'"));
   }
 
+  /** Publishes a commit that an earlier leader has finished. The next step writes its marker. */
+  public CompletableFuture<Empty> adoptCommit(LeaderSuccession.FinishedCommit commit) {
+    return context
+        .getSuccession()
+        .publishCommit(commit)
+        .whenComplete((_, failure) -> mayResume |= failure == null);
+  }
+
   /** Publishing a file that only its writer can see would let the other replicas delete its WAL. */
   private CompletableFuture<Empty> checkVisible(ChangelogFile file) {
     return Futures.callBlocking(
@@ -478,6 +485,15 @@ public final class TablePublisher {
             commit -> {
               marked = commit;
               isHeadLost = false;
+              mayResume = false;
+              if (context.isClosed()
+                  && context.getSuccession().isInSameRecovery()
+                  && commit.headName().equals(state.getPublished().head())
+                  && !needsRelocation
+                  && damagedSequence == 0) {
+                // This node's next term need not repeat a recovery that outlasts a term.
+                context.getState().confirmTable(table.id());
+              }
             });
   }
 
@@ -609,7 +625,7 @@ public final class TablePublisher {
 
   /** Commits at most {@code count} updates, so that accepted files do not wait for later ones. */
   private CompletableFuture<Empty> commitQueuedUpdates(int count) {
-    if (count == 0) {
+    if (count == 0 || context.isClosed()) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
     QueuedUpdate next = queue.element();
@@ -642,6 +658,13 @@ public final class TablePublisher {
               var publish =
                   new HistoryCommand.Publish(
                       table.id(), commit.head().sequence(), commit.headName(), fileCount, minStamp);
+              if (context.isClosed() && update instanceof HistoryUpdate.AppendFiles append) {
+                List<String> names = append.files().stream().map(ChangelogFile::name).toList();
+                return context
+                    .getSuccession()
+                    .handOverCommit(
+                        new HistoryCommand.PublishFiles(publish, parent.headName(), names));
+              }
               return publishCommit(
                   commit,
                   update instanceof HistoryUpdate.ExpireHistory

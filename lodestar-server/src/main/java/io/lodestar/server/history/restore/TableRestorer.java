@@ -424,7 +424,7 @@ public final class TableRestorer {
     return runner.run().whenComplete((_, _) -> runnersByRequestId.remove(requestId));
   }
 
-  /** Refuses a time up to which another cluster may not have tiered its table. */
+  /** Refuses a point up to which another cluster may not have tiered its table. */
   private RestorePoint checkComplete(RestoreTable request, RestorePoint point) {
     UUID sourceUuid = point.table().uuid();
     // The controller refuses a purged table with a more exact message.
@@ -433,11 +433,15 @@ public final class TableRestorer {
             || point.hasLaterChanges()
             || context.getState().getRetainedTables().containsKey(sourceUuid)
             || context.getState().getDroppedTables().containsKey(sourceUuid);
-    if (!isComplete && !request.tieredOnly() && request.maxTimestampMicros() != Long.MAX_VALUE) {
+    if (!isComplete && !request.tieredOnly()) {
       throw new RpcException(
           RpcError.FAILED_PRECONDITION,
-          "table %s is not in this cluster, and its history may lack changes up to %s; to restore those that were tiered, use --tiered-only"
-              .formatted(sourceUuid, Timestamps.toInstant(request.maxTimestampMicros())));
+          "table %s is not in this cluster, and its history may lack %s; to restore those that were tiered, use --tiered-only or RestoreOptions.tieredOnly"
+              .formatted(
+                  sourceUuid,
+                  request.maxTimestampMicros() == Long.MAX_VALUE
+                      ? "its last changes"
+                      : "changes up to " + Timestamps.toInstant(request.maxTimestampMicros())));
     }
     return point;
   }

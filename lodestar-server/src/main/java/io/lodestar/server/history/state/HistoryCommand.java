@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryCommand.AdvanceGeneration.class, name = "generation"),
   @JsonSubTypes.Type(value = HistoryCommand.AcceptFile.class, name = "accept"),
   @JsonSubTypes.Type(value = HistoryCommand.Publish.class, name = "publish"),
+  @JsonSubTypes.Type(value = HistoryCommand.PublishFiles.class, name = "publishFiles"),
   @JsonSubTypes.Type(value = HistoryCommand.PublishExpiry.class, name = "publishExpiry"),
   @JsonSubTypes.Type(value = HistoryCommand.AdoptMarker.class, name = "adopt"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseFence.class, name = "fence"),
@@ -63,6 +64,13 @@ public sealed interface HistoryCommand {
    * @param minStamp the lowest stamp of its other new data files
    */
   record Publish(int tableId, long sequence, String head, int fileCount, long minStamp)
+      implements HistoryCommand {}
+
+  /**
+   * Applies a {@code publish} that an earlier leader has written, if the table still has the commit
+   * {@code parentHead}, and its oldest accepted files are {@code fileNames}.
+   */
+  record PublishFiles(Publish publish, String parentHead, List<String> fileNames)
       implements HistoryCommand {}
 
   /**

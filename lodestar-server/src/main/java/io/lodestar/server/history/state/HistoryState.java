@@ -93,6 +93,11 @@ public final class HistoryState {
     return confirmedTableIds.contains(tableId);
   }
 
+  /** Records that this process has itself found no marker ahead of the table's state. */
+  public void confirmTable(int tableId) {
+    confirmedTableIds.add(tableId);
+  }
+
   private void clearConfirmations() {
     confirmedTableIds.clear();
     witnessedGeneration = null;
@@ -132,6 +137,10 @@ public final class HistoryState {
         if (isLogLive) {
           confirmedTableIds.add(publish.tableId());
         }
+      }
+      case HistoryCommand.PublishFiles files -> {
+        getTable(files.publish().tableId()).checkContinuation(files);
+        applyCommand(files.publish());
       }
       case HistoryCommand.PublishExpiry expiry -> applyCommand(expiry.publish());
       case HistoryCommand.AdoptMarker adopt ->

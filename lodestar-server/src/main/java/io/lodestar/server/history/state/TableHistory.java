@@ -183,6 +183,21 @@ public final class TableHistory {
     published = new Marker(command.sequence(), command.head(), tieredOffsets);
   }
 
+  void checkContinuation(HistoryCommand.PublishFiles command) {
+    List<String> names = command.fileNames();
+    checkPrecondition(
+        command.parentHead().equals(published.head())
+            && command.publish().fileCount() == names.size()
+            && acceptedFiles.stream()
+                .limit(names.size())
+                .map(ChangelogFile::name)
+                .toList()
+                .equals(names),
+        "commit %s does not continue head %s and its accepted files",
+        command.publish().head(),
+        published.head());
+  }
+
   void adoptMarker(Marker marker) {
     checkPrecondition(
         marker.sequence() >= published.sequence() && marker.tieredOffsets().length == epochs.length,

@@ -76,7 +76,14 @@ class TransactionChecksTest {
         TransactionPart.readParts(TRANSACTION, 0, TRANSACTION.length),
         caller,
         new ClusterMetadata(
-            new UUID(0, 0), 1, lastTableId, placement, new TreeMap<>(), tablesById, false));
+            new UUID(0, 0),
+            1,
+            lastTableId,
+            placement,
+            new TreeMap<>(),
+            tablesById,
+            false,
+            List.of()));
   }
 
   private static TableInfo createTable(int id, String name) {

@@ -4,6 +4,7 @@ import static io.lodestar.testkit.simulation.controller.SimulatedAdmin.createSpe
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
@@ -168,7 +169,14 @@ class BootstrapTest {
     cluster.pollUntil("the seed has started", () -> seed.findMetadata().isPresent());
     assertThat(getClusterId(seed)).isNotEqualTo(clusterId);
     admin = new SimulatedAdmin(cluster);
-    admin.await(admin.getClient().getAdmin().restoreTableAsync("stock", "stock", null, 1));
+    admin.await(
+        admin
+            .getClient()
+            .getAdmin()
+            .restoreTableAsync(
+                "stock",
+                "stock",
+                new RestoreOptions(null, 1, /* tieredOnly= */ true, /* skipsOldHistory= */ false)));
     assertRow(admin.await(admin.getClient().openTableAsync("stock")));
     admin.await(admin.getClient().getAdmin().dropTableAsync("stock"));
     simulation.runFor(Duration.ofMinutes(1));

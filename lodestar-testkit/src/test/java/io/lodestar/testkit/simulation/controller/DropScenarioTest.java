@@ -17,7 +17,6 @@ import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.server.bucket.Bucket;
@@ -424,9 +423,6 @@ class DropScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "cut-off-node-shows-dropped-table",
-      symptom = "Expecting code to raise a throwable")
   void outdatedNodeRefusesTheHistoryOfADroppedTable() {
     startCluster(4, Map.of());
     var reference = HistoryRpcs.TableReference.of(createTableWithKeys(4).getInfo());

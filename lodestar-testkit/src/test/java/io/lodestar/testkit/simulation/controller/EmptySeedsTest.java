@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.core.admin.AdminRpcs;
@@ -182,7 +183,14 @@ class EmptySeedsTest {
       cluster.awaitHealthy();
     }
     var newAdmin = new SimulatedAdmin(cluster);
-    newAdmin.await(newAdmin.getClient().getAdmin().restoreTableAsync("stock", "stock", null, 3));
+    newAdmin.await(
+        newAdmin
+            .getClient()
+            .getAdmin()
+            .restoreTableAsync(
+                "stock",
+                "stock",
+                new RestoreOptions(null, 3, /* tieredOnly= */ true, /* skipsOldHistory= */ false)));
     assertRow(newAdmin);
   }
 

@@ -250,6 +250,7 @@ class PartialPlacementTest {
     simulation.runFor(Duration.ofSeconds(2));
     voters.subList(1, 3).forEach(SimulatedNode::destroy);
     survivor.start();
+    simulation.runFor(Duration.ofSeconds(5));
     var context = getContext(startClient(8));
     List<Integer> lostIds = List.of(voters.get(1).getId(), voters.get(2).getId());
 

@@ -33,6 +33,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The continuous audit. {@link RandomRun} checks that faults raise no false alarm. */
@@ -40,26 +41,46 @@ class AuditScenarioTest {
   private static final Path AUDIT_FILE = Path.of("/data/shard-0/audit");
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void differenceIsReportedByItsReplicaUntilThatIsRebuilt(boolean deletesRow) {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void indexThatAloneDiffersIsRebuilt(boolean deletesRow, boolean isLeader) {
     var scenario = new Scenario(1, 3, Map.of("audit.interval", "2s"));
     new AuditChecker(scenario.cluster).verifyAndStop();
-    SimulatedNode altered = scenario.listFollowers().getFirst();
+    SimulatedNode altered = isLeader ? scenario.awaitLeader() : scenario.listFollowers().getFirst();
     int bucket = alterRow(scenario, altered, deletesRow);
+    scenario.cluster.pollUntil(
+        "the difference is found", () -> getReplica(altered, bucket).isDifferent());
+    assertThat(listReplicas(scenario)).filteredOn(AuditStatus.Replica::isDifferent).hasSize(1);
+
+    scenario.cluster.pollUntil(
+        "the replica agrees again", () -> !getReplica(altered, bucket).isDifferent());
+
+    scenario.makeLeader(altered);
+    assertThat(scenario.readStock(scenario.client)).isZero();
+    new AuditChecker(scenario.cluster).verifyAndStop();
+    scenario.verify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void differenceIsOnlyReportedUnlessAllPeersAgree(boolean isPeerDown) {
+    Scenario scenario = createIdleScenario(Map.of("audit.interval", "2s"));
+    SimulatedNode altered = scenario.listFollowers().getFirst();
+    SimulatedNode peer = scenario.listFollowers().getLast();
+    int bucket = alterRow(scenario, altered, /* deletesRow= */ false);
+    if (isPeerDown) {
+      peer.kill();
+    } else {
+      var unused = alterRow(scenario, peer, /* deletesRow= */ false);
+    }
     scenario.cluster.pollUntil(
         "the difference is found", () -> getReplica(altered, bucket).isDifferent());
     long agreementMicros = getReplica(altered, bucket).agreementMicros();
 
-    scenario.runMillis(10_000);
-    assertThat(getReplica(altered, bucket).agreementMicros()).isEqualTo(agreementMicros);
-    assertThat(getReplica(altered, bucket).ageMicros()).isGreaterThan(10_000_000);
-    assertThat(listReplicas(scenario)).filteredOn(AuditStatus.Replica::isDifferent).hasSize(1);
+    scenario.runMillis(30_000);
 
-    altered.replaceDisk(new MemoryDisk());
-    altered.start();
-    scenario.cluster.awaitHealthy();
-    new AuditChecker(scenario.cluster).verifyAndStop();
-    scenario.verify();
+    assertThat(getReplica(altered, bucket).isDifferent()).isTrue();
+    assertThat(getReplica(altered, bucket).agreementMicros()).isEqualTo(agreementMicros);
+    assertThat(getReplica(altered, bucket).ageMicros()).isGreaterThan(30_000_000);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
@@ -96,13 +95,19 @@ class ExhaustedResourceScenarioTest {
   }
 
   /** Blocking tasks wait for a core, and the controller's leader misses a timeout every 4 s. */
-  @Test
-  void historyAdvancesWithoutSpareCpu() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyAdvancesWithoutSpareCpu(boolean restartsFirst) {
     var scenario = new Scenario(1, 3, Map.of("tiering.interval", "30s"));
     scenario.stopLoad();
     scenario.runMillis(40_000);
     scenario.cluster.getNodes().forEach(node -> node.getHost().setIoLatency(Duration.ofSeconds(1)));
     scenario.measureWrite();
+    if (restartsFirst) {
+      scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+      scenario.cluster.getNodes().forEach(SimulatedNode::start);
+      scenario.awaitLeader();
+    }
     long endOffset = streamReplicas(scenario).mapToLong(Bucket::getEndOffset).max().orElseThrow();
     stallControllerLeader(scenario, 75);
 
@@ -117,7 +122,6 @@ class ExhaustedResourceScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "stalls-slow-controller-failover", symptom = "the controller's failover")
   void controllerReplacesPausedLeaderAfterRepeatedStalls() {
     checkControllerFailover(20);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Maps;
 import io.lodestar.client.Admin;
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.metadata.TableInfo;
@@ -39,7 +40,7 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
   void sourceClusterKeepsBorrowedFilesUntilTheyAreCopied(String change) {
     startTarget(cluster.getBlobs());
     stallBackgroundCopies();
-    TableInfo copy = awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1));
+    TableInfo copy = awaitTarget(restoreOnTarget(1));
     assertThat(newChecker(copy).getHead().countBorrowedBytes()).isPositive();
 
     switch (change) {
@@ -136,8 +137,7 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
     startTarget(cluster.getBlobs());
 
     assertThat(awaitTarget(targetAdmin.listRestorableTablesAsync())).isEmpty();
-    assertThatThrownBy(() -> awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1)))
-        .hasMessageContaining("no history");
+    assertThatThrownBy(() -> awaitTarget(restoreOnTarget(1))).hasMessageContaining("no history");
   }
 
   @ParameterizedTest
@@ -153,7 +153,7 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
     writeRows(1);
     simulation.runFor(Duration.ofSeconds(2));
 
-    TableInfo copy = awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 0));
+    TableInfo copy = awaitTarget(restoreOnTarget(0));
     assertThat(Arrays.stream(newChecker(copy).getHead().tiered().offsets()).sum()).isEqualTo(90);
   }
 
@@ -166,7 +166,7 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
     target.getSimulation().runFor(Duration.ofSeconds(10));
     refuseWrites();
 
-    CompletableFuture<TableInfo> restore = targetAdmin.restoreTableAsync("copy", "source", null, 0);
+    CompletableFuture<TableInfo> restore = restoreOnTarget(0);
     target.getSimulation().runFor(Duration.ofMinutes(2));
     repairStore();
 
@@ -189,7 +189,7 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
   }
 
   private void verifyRestoreFromBackup() {
-    TableInfo copy = awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1));
+    TableInfo copy = awaitTarget(restoreOnTarget(1));
     assertThat(new BlobChecker(target, copy).listChanges(endOffsets)).isEqualTo(expectedChanges);
   }
 
@@ -217,5 +217,12 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
 
   private <T> T awaitTarget(CompletableFuture<T> future) {
     return target.getSimulation().await("the call ends", SimulatedCluster.TIMEOUT, future);
+  }
+
+  private CompletableFuture<TableInfo> restoreOnTarget(int replicaCount) {
+    var options =
+        new RestoreOptions(
+            null, replicaCount, /* tieredOnly= */ true, /* skipsOldHistory= */ false);
+    return targetAdmin.restoreTableAsync("copy", "source", options);
   }
 }

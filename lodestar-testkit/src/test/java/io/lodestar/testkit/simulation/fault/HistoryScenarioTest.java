@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.Row;
 import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
@@ -316,7 +317,13 @@ class HistoryScenarioTest {
         simulation.await(
             "the table is restored",
             SimulatedCluster.TIMEOUT,
-            client.getAdmin().restoreTableAsync(original.name(), original.name(), null, 0));
+            client
+                .getAdmin()
+                .restoreTableAsync(
+                    original.name(),
+                    original.name(),
+                    new RestoreOptions(
+                        null, 0, /* tieredOnly= */ true, /* skipsOldHistory= */ false)));
     Table table =
         simulation.await(
             "it opens", SimulatedCluster.TIMEOUT, client.openTableAsync(original.name()));
