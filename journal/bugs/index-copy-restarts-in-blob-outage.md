@@ -1,6 +1,6 @@
 # An index copy starts again if the log was cut and the blob store is down
 
-Status: open.
+Status: reclassified as inherent.
 
 - **Found by** a developer (a model) of the [index transfer](../index-transfer.md).
 - **Symptom:** An interrupted copy discards its staged ranges instead of resuming. The repeated copy completes.
@@ -9,4 +9,7 @@ Status: open.
   Keeping it would leave the replica without an index for the whole outage, whereas the repeated copy needs no blob store. No answer is wrong either way.
 - **Failed attempt:** A replica that never gives up its installed ranges kept the file, but was not ready when the test timed out, since its replay needs history. That is worse than a repeated copy, and was reverted.
 - **Possible gains:** Ranges that are newer than the log's start could be kept, which needs the removal of single ranges from the staging area. Or a peer could send the keys and versions of an outdated range, and only the rows that differ, which needs a new transfer format and still reads the whole range on the peer. Both save only time, and are untried.
-- **Test:** `RebuildTest.keepsStagedRangeAfterLogCutWhileBlobStoreIsDown` is expected to fail. `keepsStagedRangeAfterLogCut` passes without the outage.
+
+## Outcome
+
+Any design must read an outdated range from a peer again, which [the manual](../../docs/rebuild.md) now states. `RebuildTest.copiesStagedRangeAgainAfterLogCutWhileBlobStoreIsDown` tests that the copy completes with the right rows.

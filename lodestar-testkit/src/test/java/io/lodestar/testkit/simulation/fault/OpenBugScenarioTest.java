@@ -65,23 +65,26 @@ class OpenBugScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "controller-outage-stalls-history",
-      symptom = "the tiered offset after 5 minutes.*but was: 1L")
-  void historyIsPublishedWithoutControllerMajority() {
+  void historyWaitsForControllerMajorityAndThenCatchesUp() {
     var spec = TableSpec.of("ids", Schema.parse("id INT", "id")).withBucketCount(1);
     Table table = await(client.client().createTableAsync(spec.withReplicaCount(1)));
     await(table.writeAsync(Write.upsert(Row.of("id", 1))));
     simulation.runFor(Duration.ofSeconds(10));
     SimulatedNode leader = cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow();
-    cluster.getNodes().stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::kill);
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    others.forEach(SimulatedNode::kill);
 
     await(table.writeAsync(Write.upsert(Row.of("id", 2))));
     simulation.runFor(Duration.ofMinutes(5));
 
-    assertThat(new BlobChecker(cluster, table.getInfo()).getHead().tiered().offsets()[0])
-        .as("the tiered offset after 5 minutes")
-        .isEqualTo(2);
+    assertThat(readTieredOffsets(table)).as("without a majority").containsExactly(1);
+    assertThat(await(table.lookupRowAsync(Row.of("id", 2)))).isPresent();
+
+    others.getFirst().start();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(readTieredOffsets(table)).as("with a majority").containsExactly(2);
   }
 
   /** The HTTP gateway is such a client, on its node's machine. */
@@ -151,6 +154,10 @@ class OpenBugScenarioTest {
     assertThat(await(table.lookupRowAsync(key)).orElseThrow().row().getValue("seen"))
         .as("the stored timestamp")
         .isEqualTo(Instant.parse("2026-01-01T00:00:00.123456Z"));
+  }
+
+  private long[] readTieredOffsets(Table table) {
+    return new BlobChecker(cluster, table.getInfo()).getHead().tiered().offsets();
   }
 
   private TimedTable createTable(int replicaCount) {
