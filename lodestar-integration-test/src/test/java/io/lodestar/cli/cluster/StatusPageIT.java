@@ -368,6 +368,31 @@ class StatusPageIT {
   }
 
   @Test
+  void countsNoDeletedRowAndWrapsLongNames() {
+    try (var cluster =
+        new ClusterFixture(directory.resolve("cluster"), ProcessCluster.createTestSpec(1))) {
+      String name = "w".repeat(60);
+      Table table = cluster.client.createTable(createSpec(name, 3).withReplicaCount(1));
+      writeRows(table, 1);
+      table.getReaders().commitOffsets(name, Map.of(0, 0L, 1, 0L, 2, 0L));
+      // A graceful stop flushes the rows, so that their deletes need entries of their own.
+      restartNodeOfPage(cluster, 1, cluster.processes::stopNode);
+      waitUntil("the rows are counted", () -> readField("Rows, at most").equals("300"));
+
+      table.deleteRow(Row.of("id", 7L));
+      table.upsertRow(Row.of("id", 8L));
+      waitUntil("the delete is counted", () -> readField("Rows, at most").equals("299"));
+
+      browser.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", 360, "height", 740, "deviceScaleFactor", 1, "mobile", false));
+      browser.findElement(By.cssSelector(".map span:last-child")).click();
+      assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+          .isLessThanOrEqualTo(360);
+    }
+  }
+
+  @Test
   void keepsTokenAcrossReloadUntilSignOut() throws IOException {
     Path certificates = directory.resolve("certificates");
     CliRun.run("", "certs", "init", "--dir=" + certificates).expectExitCode(0);

@@ -176,6 +176,11 @@ public final class Bucket implements StateMachine {
     return isReady() && !dropped ? rows.getIndex() : null;
   }
 
+  /** Returns an upper bound of the row count. {@link #getReadyIndex} must not be null. */
+  public long getMaxRowCount() {
+    return rows.getMaxRowCount();
+  }
+
   /** Takes a newer definition of the table. A schema narrower than the log's is ignored. */
   public void updateTable(TableInfo newTable) {
     Schema oldSchema = table.schema();

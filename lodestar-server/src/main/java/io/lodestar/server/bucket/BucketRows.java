@@ -136,6 +136,10 @@ final class BucketRows {
   private final List<KeyRange> damagedRanges = new ArrayList<>();
   private int repairCount;
   private long indexedOffset;
+
+  /** While ready: the lowest count that the index has given, plus later inserts, minus deletes. */
+  private long maxRowCount;
+
   private @Nullable LoadProgress loadProgress;
   private boolean ready;
   private boolean closed;
@@ -179,6 +183,13 @@ final class BucketRows {
   /** Returns whether the index reflects exactly the applied changes. */
   boolean isReady() {
     return ready;
+  }
+
+  /** Returns an upper bound, which is exact if the index was empty when it became ready. */
+  long getMaxRowCount() {
+    checkState(ready, "the index is not ready");
+    maxRowCount = Math.min(maxRowCount, index.estimateRowCount());
+    return maxRowCount;
   }
 
   /** Returns whether the index is ready, or will be after a flush. */
@@ -278,6 +289,7 @@ final class BucketRows {
     }
     if (ready != (isIntact && indexedOffset == endOffset && unflushedRecovery == null)) {
       ready = !ready;
+      maxRowCount = ready ? index.estimateRowCount() : 0;
       readinessListener.run();
     }
   }
@@ -329,8 +341,10 @@ final class BucketRows {
     while (changes.next()) {
       long hash = schema.hashBucketKey(array, changes.getKeyOffset(), changes.getKeyLength());
       if (changes.getType() == ChangeType.DELETE) {
+        maxRowCount--;
         index.delete(array, changes.getKeyOffset(), changes.getKeyLength(), hash);
       } else {
+        maxRowCount += changes.getType() == ChangeType.INSERT ? 1 : 0;
         index.put(
             array,
             changes.getKeyOffset(),

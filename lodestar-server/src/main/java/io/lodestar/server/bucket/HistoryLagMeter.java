@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the age of a replica's oldest change that is not tiered, on the monotonic clock. */
 public final class HistoryLagMeter {
@@ -27,6 +28,7 @@ public final class HistoryLagMeter {
   private Sample oldest;
   private long nextSampleNanos;
   private long leadershipStartOffset;
+  private @Nullable Sample firstOwnChange;
   private boolean tieredOffsetReported;
   private long cachedOffset = -1;
   private long cachedTimestampMicros;
@@ -68,6 +70,13 @@ public final class HistoryLagMeter {
     return tieredOffsetReported || isOwnChange(changelog.getTieredOffset());
   }
 
+  /** Returns the age of this leader's first change, or 0. It is the lag if none is tiered. */
+  public long getOwnChangesAgeMillis() {
+    return firstOwnChange == null || !changelog.isLeader()
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - firstOwnChange.nanos());
+  }
+
   /** Returns whether the measured lag lacks the age of another leader's change. */
   public boolean isLagLowerBound() {
     long offset = changelog.getTieredOffset();
@@ -83,10 +92,14 @@ public final class HistoryLagMeter {
 
   void markLeadershipStart() {
     leadershipStartOffset = changelog.getEndOffset();
+    firstOwnChange = null;
     cachedOffset = -1;
   }
 
   void recordChanges(long startOffset, long nowNanos) {
+    if (firstOwnChange == null && isOwnChange(startOffset)) {
+      firstOwnChange = new Sample(startOffset, nowNanos);
+    }
     if (nowNanos - nextSampleNanos >= 0) {
       // A new epoch can lower the end offset.
       while (!samples.isEmpty() && samples.getLast().startOffset() >= startOffset) {

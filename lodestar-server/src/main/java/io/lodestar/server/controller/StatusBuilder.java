@@ -278,10 +278,24 @@ public final class StatusBuilder {
       problems.add(
           new HealthProblem(
               Kind.HISTORY_LAG,
-              "History is at least %d s behind; check the blob store. Newer changes are only in the WAL, which grows until writes are refused."
-                  .formatted(Collections.max(lagMillisByTable.values()) / 1000),
+              "History is at least %d s behind%s. Newer changes are only in the WAL, which grows until writes are refused."
+                  .formatted(
+                      Collections.max(lagMillisByTable.values()) / 1000,
+                      describeLagCause(problems, lagMillisByTable.keySet())),
               List.copyOf(lagMillisByTable.keySet())));
     }
+  }
+
+  private static String describeLagCause(List<HealthProblem> problems, Set<String> tableNames) {
+    if (problems.stream().anyMatch(problem -> problem.kind() == Kind.NO_CONTROLLER)) {
+      return ", because the controller has no leader";
+    }
+    return problems.stream()
+            .anyMatch(
+                problem ->
+                    problem.kind() == Kind.NO_LEADER && problem.tables().containsAll(tableNames))
+        ? " in tables whose buckets lack a leader"
+        : "; check the blob store";
   }
 
   private TableStatus buildTableStatus(TableMetadata table, boolean hasController) {

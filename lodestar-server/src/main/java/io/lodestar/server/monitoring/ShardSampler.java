@@ -71,7 +71,7 @@ final class ShardSampler {
         bucket.getLookupCount(),
         isLagKnown(bucket) ? lagMillis : BucketSample.UNKNOWN,
         bucket.getLagMeter().isLagLowerBound(),
-        index == null || !bucket.isLeader() ? BucketSample.UNKNOWN : index.estimateRowCount(),
+        index == null || !bucket.isLeader() ? BucketSample.UNKNOWN : bucket.getMaxRowCount(),
         index == null ? BucketSample.UNKNOWN : index.getDiskBytes(),
         bucket.isLeader()
             ? bucket.getChangelog().estimateBytesFrom(bucket.getChangelog().getHotStartOffset())

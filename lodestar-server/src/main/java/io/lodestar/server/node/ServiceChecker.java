@@ -123,7 +123,10 @@ final class ServiceChecker {
 
   /** A measurement reads the age of a change from before the restart, for the next report. */
   private long pollLagMillis(HistoryLagMeter meter) {
-    if (meter.isTieredOffsetKnown() && pendingMeters.add(meter)) {
+    if (!meter.isTieredOffsetKnown()) {
+      return meter.getOwnChangesAgeMillis();
+    }
+    if (pendingMeters.add(meter)) {
       meter.measureLagMillis().whenComplete((_, _) -> pendingMeters.remove(meter));
     }
     return meter.getMinLagMillis();

@@ -82,7 +82,7 @@ public interface BucketIndex {
   /** Returns the state of the last durable flush, or null if the index is new, cleared or lost. */
   byte @Nullable [] getDurableState();
 
-  /** Returns about how many rows a snapshot has to read, replaced ones included. */
+  /** Returns the number of stored rows, which includes replaced and deleted ones. */
   long estimateRowCount();
 
   /** Returns the size of the rows that are flushed. */

@@ -175,6 +175,7 @@ final class CachedBucketIndex implements BucketIndex {
 
   @Override
   public long estimateRowCount() {
+    batch.drain();
     return partition.estimateRowCount()
         + owner.dirtyRows.getCount()
         + (flushingRows == null ? 0 : flushingRows.count());

@@ -4,6 +4,7 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.ClusterHealth;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
@@ -85,6 +86,35 @@ class HealthScenarioTest {
     assertThat(write).isNotDone();
     assertThat(scenario.fetchStatus().problems())
         .anyMatch(problem -> problem.message().contains("cannot commit"));
+  }
+
+  @Test
+  void restartDuringBlobOutageReportsOnlyTheLagOfNewChanges() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    scenario.workload.writeToEveryBucket();
+    scenario.runMillis(60_000);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runMillis(120_000);
+
+    assertThat(scenario.fetchStatus().problems())
+        .extracting(HealthProblem::kind)
+        .containsExactly(HealthProblem.Kind.BLOB_STORE_DOWN);
+    scenario.workload.writeToEveryBucket();
+    scenario.waitForStatusText("s behind; check the blob store");
+  }
+
+  @Test
+  void lagWithoutControllerIsNotAttributedToTheBlobStore() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    scenario.workload.writeToEveryBucket();
+    scenario.listFollowers().forEach(SimulatedNode::kill);
+
+    scenario.waitForStatusText("s behind, because the controller has no leader");
+    assertThat(scenario.fetchStatus().toString()).doesNotContain("blob store");
   }
 
   @Test
