@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both replicas that acknowledged a write lose it before it is tiered. */
 class LostMajorityScenarioTest {
@@ -43,6 +45,37 @@ class LostMajorityScenarioTest {
     scenario.runMillis(1000);
     scenario.makeLeader(survivor);
     scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+  }
+
+  /** The fault model lists these losses as undetectable. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupsThatEqualAPowerLossLoseOnlyLaterWrites(boolean confirmsDisk) {
+    survivor.kill();
+    scenario.measureWrite();
+    long backupStock = scenario.readStock(scenario.client);
+    List<MemoryDisk> backups = majority.stream().map(node -> node.getDisk().copy()).toList();
+    scenario.measureWrite();
+    for (SimulatedNode node : majority) {
+      node.cutPower(/* keepsWitness= */ false);
+      node.replaceDisk(backups.get(majority.indexOf(node)));
+    }
+
+    survivor.start();
+    majority.getFirst().start();
+    if (confirmsDisk) {
+      scenario.runMillis(4000);
+      scenario.await(
+          scenario
+              .workload
+              .getAdminClient()
+              .getAdmin()
+              .confirmDiskAsync(majority.getFirst().getId()));
+    } else {
+      majority.getLast().start();
+    }
+
+    assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(backupStock);
   }
 
   /** Without the later start, these disks are exactly those of a power loss before the write. */
