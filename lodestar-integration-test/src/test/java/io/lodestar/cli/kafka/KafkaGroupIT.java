@@ -10,14 +10,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.LocalGateway;
 import io.lodestar.launcher.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
@@ -35,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consumer groups, against two gateways. */
 @Timeout(300)
@@ -100,6 +105,33 @@ class KafkaGroupIT {
       admin.deleteConsumerGroups(List.of("pricing")).all().get();
       assertThat(fixture.runCommand("readers", "items").getLines()).isEmpty();
     }
+  }
+
+  /** A former coordinator's late request does the same. Consumers stop at any other error. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestThatRacesWithAnotherGenerationIsRetriable(boolean isJoin) throws IOException {
+    String topic = isJoin ? "raced_joins" : "raced_commits";
+    createTable(topic, 1);
+    NamedReaders readers = fixture.client.openTable(topic).getReaders();
+    Set<Errors> errors = EnumSet.noneOf(Errors.class);
+    for (LocalGateway gateway : fixture.gateways) {
+      try (var member = new RawMember(gateway.getAddress(), topic, topic)) {
+        for (int round = 0; round < 100; round++) {
+          var fence = readers.startGenerationAsync(topic).exceptionally(_ -> null);
+          errors.add(isJoin ? member.requestMemberId() : member.commitOffset(0));
+          var unused = fence.join();
+        }
+      }
+    }
+
+    assertThat(errors)
+        .isSubsetOf(
+            isJoin ? Errors.MEMBER_ID_REQUIRED : Errors.NONE,
+            Errors.NOT_COORDINATOR,
+            Errors.UNKNOWN_MEMBER_ID,
+            Errors.COORDINATOR_LOAD_IN_PROGRESS)
+        .isNotEqualTo(Set.of(Errors.NOT_COORDINATOR));
   }
 
   @Test

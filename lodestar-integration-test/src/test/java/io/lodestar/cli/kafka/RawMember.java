@@ -24,7 +24,7 @@ final class RawMember implements AutoCloseable {
   private final RawConnection connection;
   private final String groupId;
   private final String topic;
-  private JoinGroupResponseData membership;
+  private JoinGroupResponseData membership = new JoinGroupResponseData();
 
   RawMember(Address gateway, String groupId, String topic) throws IOException {
     connection = new RawConnection(gateway);
@@ -41,8 +41,13 @@ final class RawMember implements AutoCloseable {
     }
   }
 
-  /** Joins as the only member. Another that joins later replaces it after a second. */
-  void joinGroup() throws IOException {
+  /** Sends the first request of a join, after which the coordinator has claimed the reader. */
+  Errors requestMemberId() throws IOException {
+    return Errors.forCode(
+        connection.call(createJoinRequest(), 4, JoinGroupResponseData.class).errorCode());
+  }
+
+  private JoinGroupRequestData createJoinRequest() {
     var request =
         new JoinGroupRequestData()
             .setGroupId(groupId)
@@ -57,10 +62,15 @@ final class RawMember implements AutoCloseable {
             new JoinGroupRequestData.JoinGroupRequestProtocol()
                 .setName("range")
                 .setMetadata(subscription));
+    return request;
+  }
+
+  /** Joins as the only member. Another that joins later replaces it after a second. */
+  void joinGroup() throws IOException {
     // A slow machine can miss the second in which the member must synchronize.
     Errors error;
     do {
-      membership = connection.call(request, 3, JoinGroupResponseData.class);
+      membership = connection.call(createJoinRequest(), 3, JoinGroupResponseData.class);
       assertThat(Errors.forCode(membership.errorCode())).isEqualTo(Errors.NONE);
       var sync =
           new SyncGroupRequestData()

@@ -1,5 +1,7 @@
 package io.lodestar.kafka.table;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.stream.NamedReaderClient;
 import io.lodestar.client.stream.NamedReaders;
@@ -8,6 +10,7 @@ import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.stream.ReaderRpcs;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A table's named readers, as one caller uses them through the gateway. Its calls block. */
@@ -40,7 +43,7 @@ public final class ReaderStore {
 
   /** Refuses the commits of all earlier generations, and returns the new one. */
   public long startGeneration(String name) {
-    return readers.startGeneration(name).getGeneration();
+    return editReader(name, findReader(name), () -> readers.startGeneration(name).getGeneration());
   }
 
   /**
@@ -48,6 +51,27 @@ public final class ReaderStore {
    * generation of the next commit, which is a new one if an offset moved backward.
    */
   public long commitOffsets(
+      String name, ReaderSnapshot current, Map<Integer, EpochOffset> offsets) {
+    return editReader(name, current, () -> storeOffsets(name, current, offsets));
+  }
+
+  /**
+   * A refusal stops a consumer, so an edit that has only lost a race with another one, such as a
+   * former coordinator's, fails as {@code UNAVAILABLE}. Its repetition meets the new state.
+   */
+  private long editReader(String name, ReaderSnapshot expected, LongSupplier edit) {
+    try {
+      return edit.getAsLong();
+    } catch (LodestarException e) {
+      if (e.getCode() == ErrorCode.FAILED_PRECONDITION && !findReader(name).equals(expected)) {
+        throw new LodestarException(
+            ErrorCode.UNAVAILABLE, "reader '" + name + "' was changed concurrently", e);
+      }
+      throw e;
+    }
+  }
+
+  private long storeOffsets(
       String name, ReaderSnapshot current, Map<Integer, EpochOffset> offsets) {
     TablePosition position =
         KafkaPositions.toPosition(table.getInfo(), offsets).withGeneration(current.generation());
