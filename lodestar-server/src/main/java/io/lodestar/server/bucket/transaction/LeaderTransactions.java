@@ -99,8 +99,7 @@ public final class LeaderTransactions {
   }
 
   public TransactionInspector getInspector() {
-    return new TransactionInspector(
-        scope, participant.getParticipations(), coordinator.getTransactions());
+    return new TransactionInspector(scope, participant.getParticipations(), coordinator);
   }
 
   /** Follows a change of the leader's evaluator. */

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.protocol.EncodedTransaction;
@@ -65,9 +66,17 @@ final class TransactionCoordinator {
 
   private static final long MAX_UNCLAIMED_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A transaction that has been queued starts only if this much of its timeout is left. */
+  private static final long MIN_REMAINING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int SWEEPS_PER_QUEUE_SWEEP = 10;
+
   private final LeaderScope scope;
   private final AttemptLimiter limiter;
   private final Set<CoordinatedTransaction> transactions = new LinkedHashSet<>();
+
+  /** Those that wait for the limiter. An overload makes them too many for every sweep. */
+  private final Set<CoordinatedTransaction> queuedTransactions = new LinkedHashSet<>();
 
   /** The attempts that may still commit, and the decided ones until their completion applies. */
   private final Map<AttemptId, CoordinatedTransaction> attempts = new HashMap<>();
@@ -79,6 +88,7 @@ final class TransactionCoordinator {
   private long nextCounter;
 
   private boolean hasUrgentRecord;
+  private long sweepCount;
 
   TransactionCoordinator(LeaderScope scope) {
     this.scope = scope;
@@ -91,8 +101,12 @@ final class TransactionCoordinator {
     return transactions;
   }
 
+  int getQueuedCount() {
+    return queuedTransactions.size();
+  }
+
   boolean isIdle() {
-    return transactions.isEmpty();
+    return transactions.isEmpty() && queuedTransactions.isEmpty();
   }
 
   boolean hasUrgentRecord() {
@@ -112,8 +126,8 @@ final class TransactionCoordinator {
             scope.getNanoTime());
     transaction.request =
         new Request(responder, batch, parts, scope.context().createSeniority(batch.sessionId()));
-    transactions.add(transaction);
-    limiter.enter(transaction, () -> startAttempt(transaction, Phase.PREPARING));
+    queuedTransactions.add(transaction);
+    limiter.enter(transaction, () -> startFirstAttempt(transaction));
   }
 
   void handleReport(TransactionMessage.Report report) {
@@ -154,6 +168,12 @@ final class TransactionCoordinator {
 
   /** Repeats unanswered messages, and ends attempts and requests that have waited too long. */
   void sweep(long nowNanos) {
+    if (++sweepCount % SWEEPS_PER_QUEUE_SWEEP == 0) {
+      queuedTransactions.stream()
+          .filter(transaction -> transaction.getRequest().batch.isExpired(nowNanos))
+          .toList()
+          .forEach(this::expireTransaction);
+    }
     for (CoordinatedTransaction transaction : List.copyOf(transactions)) {
       Request request = transaction.request;
       // A repetition without an answer indicates a fault.
@@ -163,13 +183,11 @@ final class TransactionCoordinator {
       }
       if (request != null
           && !transaction.isLimited
-          && transaction.phase != Phase.QUEUED
           && nowNanos - transaction.startNanos > REPETITION_INTERVAL_NANOS) {
         request.responder = scope.context().detachRequest(request.responder, request.batch);
       }
       if (transaction.isUndecided() && transaction.getRequest().batch.isExpired(nowNanos)) {
-        scope.getMetrics().countEvent(Event.EXPIRED);
-        refuseTransaction(transaction, Refusal.EXPIRED, 0, "");
+        expireTransaction(transaction);
       } else if (!transaction.awaitedParts.isEmpty()) {
         checkTimeouts(transaction, nowNanos);
       }
@@ -178,7 +196,8 @@ final class TransactionCoordinator {
 
   /** Refuses the transactions that have no decision, and releases their rows. */
   void refuseUndecided(Refusal refusal, long detail, String message) {
-    for (CoordinatedTransaction transaction : List.copyOf(transactions)) {
+    for (CoordinatedTransaction transaction :
+        List.copyOf(Sets.union(transactions, queuedTransactions))) {
       if (transaction.isUndecided()) {
         refuseTransaction(transaction, refusal, detail, message);
       }
@@ -224,6 +243,24 @@ final class TransactionCoordinator {
 
   private AttemptId createAttemptId() {
     return new AttemptId(scope.groupId(), scope.table().getEpoch(), scope.term(), nextCounter++);
+  }
+
+  /** In an overload all transactions start late, and most would expire after their prepares. */
+  private void startFirstAttempt(CoordinatedTransaction transaction) {
+    long nowNanos = scope.getNanoTime();
+    long reserveNanos = Math.min(nowNanos - transaction.startNanos, MIN_REMAINING_NANOS);
+    if (transaction.getRequest().batch.isExpired(nowNanos + reserveNanos)) {
+      expireTransaction(transaction);
+    } else {
+      queuedTransactions.remove(transaction);
+      transactions.add(transaction);
+      startAttempt(transaction, Phase.PREPARING);
+    }
+  }
+
+  private void expireTransaction(CoordinatedTransaction transaction) {
+    scope.getMetrics().countEvent(Event.EXPIRED);
+    refuseTransaction(transaction, Refusal.EXPIRED, 0, "");
   }
 
   private void startAttempt(CoordinatedTransaction transaction, Phase phase) {
@@ -368,6 +405,7 @@ final class TransactionCoordinator {
       CoordinatedTransaction transaction, Refusal refusal, long detail, String message) {
     abortAttempt(transaction, /* endsClaims= */ true);
     transactions.remove(transaction);
+    queuedTransactions.remove(transaction);
     Request request = transaction.getRequest();
     request.responder.refuseBatch(request.batch, refusal, detail, message);
     scope.keys().releaseKey(request.batch.sessionId());

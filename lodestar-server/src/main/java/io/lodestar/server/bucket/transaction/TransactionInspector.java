@@ -23,15 +23,15 @@ public final class TransactionInspector {
 
   private final LeaderScope scope;
   private final Collection<Participation> participations;
-  private final Collection<CoordinatedTransaction> coordinated;
+  private final TransactionCoordinator coordinator;
 
   TransactionInspector(
       LeaderScope scope,
       Collection<Participation> participations,
-      Collection<CoordinatedTransaction> coordinated) {
+      TransactionCoordinator coordinator) {
     this.scope = scope;
     this.participations = participations;
-    this.coordinated = coordinated;
+    this.coordinator = coordinator;
   }
 
   public TransactionSummary summarizeTransactions() {
@@ -39,7 +39,7 @@ public final class TransactionInspector {
     List<Participation> prepared =
         participations.stream().filter(Participation::holdsRows).toList();
     return new TransactionSummary(
-        coordinated.size(),
+        (long) coordinator.getTransactions().size() + coordinator.getQueuedCount(),
         prepared.size(),
         prepared.stream().mapToLong(part -> nowNanos - part.startNanos).max().orElse(0),
         participations.stream().filter(part -> part.isInDoubt).count()
@@ -74,7 +74,7 @@ public final class TransactionInspector {
         listed.add(describe(part.attempt, State.APPLIED, scope.groupId(), ageMillis, detail));
       }
     }
-    for (CoordinatedTransaction transaction : coordinated) {
+    for (CoordinatedTransaction transaction : coordinator.getTransactions()) {
       long ageMillis = measureAgeMillis(transaction.startNanos);
       if (ageMillis >= minAgeMillis) {
         State state = transaction.decision == null ? State.UNDECIDED : State.COMMITTING;

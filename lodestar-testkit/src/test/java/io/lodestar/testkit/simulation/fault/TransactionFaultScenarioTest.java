@@ -114,6 +114,30 @@ class TransactionFaultScenarioTest {
   }
 
   @Test
+  void deposedParticipantDoesNotVetoOnItsOutdatedRow() {
+    var scenario = new TransactionScenario(3, SETTINGS);
+    scenario.await(scenario.participant.writeAsync(setStock(1, 0)));
+    LeaderTransactions deposed =
+        scenario.findBucket(scenario.participant, 2).orElseThrow().openTransactions();
+    SimulatedNode oldLeader = scenario.cluster.getNode(2);
+    oldLeader.getProcess().pause();
+    scenario.makeLeader(scenario.participant, 3);
+    scenario.await(scenario.participant.writeAsync(setStock(1, INITIAL_STOCK)));
+    scenario.dropMessages(TransactionMessage.Prepare.class::isInstance);
+    var result = scenario.commit(takeStock(1, 1));
+    scenario.runUntil("a prepare is dropped", () -> !scenario.droppedMessages.isEmpty());
+
+    requireNonNull(deposed)
+        .handleMessage(scenario.droppedMessages.getFirst(), /* canWrite= */ true);
+    boolean unused = scenario.findBucket(scenario.participant, 2).orElseThrow().sealEntry();
+    oldLeader.getProcess().resume();
+    scenario.runMillis(300);
+    scenario.deliverMessages();
+
+    assertApplied(scenario, result);
+  }
+
+  @Test
   void silentParticipantHoldsNoRowsOfOtherBuckets() {
     var scenario = new TransactionScenario(3, SETTINGS);
     scenario.dropMessages(TransactionMessage.Prepare.class::isInstance);
