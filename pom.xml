@@ -33,6 +33,7 @@
     <flink.version>2.3.0</flink.version>
     <iceberg.version>1.12.0</iceberg.version>
     <kafka.version>4.4.0</kafka.version>
+    <prometheus.version>1.10.0</prometheus.version>
     <excludedGroups>integration</excludedGroups>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>

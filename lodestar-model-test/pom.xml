@@ -27,6 +27,12 @@
     </dependency>
     <dependency>
       <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-kafka</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
       <artifactId>lodestar-flink</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

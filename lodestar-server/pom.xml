@@ -9,10 +9,6 @@
   <artifactId>lodestar-server</artifactId>
   <description>Shards, buckets, streams, tiering, the controller and HTTP.</description>
 
-  <properties>
-    <prometheus.version>1.10.0</prometheus.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>

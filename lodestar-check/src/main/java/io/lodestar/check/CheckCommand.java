@@ -91,6 +91,8 @@ public final class CheckCommand {
               split = ",",
               description = "The nodes' HTTP addresses.")
           List<String> httpAddresses,
+      @Option(names = "--kafka", description = "The addresses of Kafka gateways without TLS.")
+          @Nullable String gateways,
       @Option(names = "--replicas", defaultValue = "3") int replicaCount,
       @Option(names = "--seconds", defaultValue = "180") int seconds,
       @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate,
@@ -110,6 +112,9 @@ public final class CheckCommand {
         log.addEvent(new WrongClockMajority(log.getNanos()));
       }
       recorder.startLoad(rate);
+      if (gateways != null) {
+        recorder.startKafkaConsumers(gateways);
+      }
       System.err.println("The load runs for " + seconds + " s.");
       sleepUninterruptibly(Duration.ofSeconds(seconds));
       recorder.finishRecording(/* expectsReadsByTime= */ !hasWrongClocks);

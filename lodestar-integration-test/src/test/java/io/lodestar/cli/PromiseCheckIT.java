@@ -40,6 +40,7 @@ class PromiseCheckIT {
             "changes read: java",
             "changes read: http",
             "changes read: cli",
+            "changes read: kafka",
             "scans: java",
             "scans: http",
             "scans: sql",

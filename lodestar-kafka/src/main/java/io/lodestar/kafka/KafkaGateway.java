@@ -13,6 +13,8 @@ import io.lodestar.kafka.cluster.RevocationPoller;
 import io.lodestar.kafka.group.GroupDirectory;
 import io.lodestar.kafka.log.LogResources;
 import io.lodestar.kafka.log.TopicDirectory;
+import io.lodestar.kafka.metrics.GatewayMetrics;
+import io.lodestar.kafka.metrics.MetricsEndpoint;
 import io.lodestar.kafka.protocol.GatewayListener;
 import io.lodestar.kafka.protocol.GatewayTls;
 import io.lodestar.kafka.protocol.RequestRouter;
@@ -22,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import javax.net.SocketFactory;
 import org.apache.kafka.common.compress.Compression;
@@ -45,7 +48,8 @@ public final class KafkaGateway {
     GatewayTls tls =
         credentials == null ? null : GatewayTls.load(credentials, config.revokedCallers());
     long heapBytes = Runtime.getRuntime().maxMemory();
-    var resources = new LogResources(heapBytes, parseCompression(config.compression()));
+    var metrics = new GatewayMetrics();
+    var resources = new LogResources(heapBytes, parseCompression(config.compression()), metrics);
     var membership = new GatewayMembership(config.advertisedAddress(), config.peers());
     try (Lodestar client = Lodestar.connectToCluster(config.client());
         var serverSocket = new ServerSocket()) {
@@ -54,7 +58,24 @@ public final class KafkaGateway {
       groups.startCleanup();
       var router =
           new RequestRouter(
-              topics, groups, membership, tls == null ? null : tls.authenticator(), heapBytes / 32);
+              topics,
+              groups,
+              membership,
+              tls == null ? null : tls.authenticator(),
+              heapBytes / 32,
+              metrics);
+      var listener = new GatewayListener(serverSocket, router, tls, heapBytes / 4, metrics);
+      metrics.addGauge(
+          "groups",
+          "Groups with members that this gateway coordinates.",
+          groups::countActiveGroups);
+      metrics.addGauge(
+          "live_gateways",
+          "Gateways that share the partitions.",
+          () -> membership.getLiveBrokers().size());
+      if (config.metricsAddress() != null) {
+        startMetricsEndpoint(config.metricsAddress(), metrics, tls);
+      }
       if (config.peers().size() > 1) {
         ClusterProbe.startProbing(client, membership);
       }
@@ -68,20 +89,23 @@ public final class KafkaGateway {
           config.listenAddress(),
           membership.getSelf().id(),
           config.advertisedAddress());
-      new GatewayListener(serverSocket, router, tls, heapBytes / 4).acceptConnections();
+      listener.acceptConnections();
     }
   }
 
   private static void checkConfig(GatewayConfig config, @Nullable Credentials credentials)
       throws IOException {
     Address advertised = config.advertisedAddress();
-    checkArgument(
-        credentials != null
-            || config.isInsecure()
-            || InetAddress.getByName(config.listenAddress().host()).isLoopbackAddress(),
-        "listening on %s without --credentials lets everyone read every table; add --insecure to"
-            + " accept that",
-        config.listenAddress());
+    for (Address address : Arrays.asList(config.listenAddress(), config.metricsAddress())) {
+      checkArgument(
+          address == null
+              || credentials != null
+              || config.isInsecure()
+              || InetAddress.getByName(address.host()).isLoopbackAddress(),
+          "listening on %s without --credentials lets everyone read %s; add --insecure to accept that",
+          address,
+          config.listenAddress().equals(address) ? "every table" : "the metrics");
+    }
     checkArgument(
         credentials == null || credentials.hasCertificate(),
         "the gateway needs a certificate for its host; issue one with 'lodestar certs issue NAME"
@@ -123,6 +147,20 @@ public final class KafkaGateway {
         .map(peer -> PeerProbe.startProbing(peer, sockets, membership))
         .toList()
         .forEach(CompletableFuture::join);
+  }
+
+  private static void startMetricsEndpoint(
+      Address address, GatewayMetrics metrics, @Nullable GatewayTls tls) throws IOException {
+    var socketAddress = new InetSocketAddress(address.host(), address.port());
+    try {
+      if (tls == null) {
+        MetricsEndpoint.startPlain(socketAddress, metrics);
+      } else {
+        MetricsEndpoint.startSecure(socketAddress, metrics, tls.context(), tls.authenticator());
+      }
+    } catch (BindException e) {
+      throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
+    }
   }
 
   private static void bindSocket(ServerSocket socket, Address address) throws IOException {

@@ -12,6 +12,7 @@ import io.lodestar.modeltest.iceberg.SparkEngine;
 import io.lodestar.modeltest.read.ChangeQueryChecks;
 import io.lodestar.modeltest.read.CopyChecks;
 import io.lodestar.modeltest.read.ExpiryChecks;
+import io.lodestar.modeltest.read.KafkaChecks;
 import io.lodestar.modeltest.read.LookupChecks;
 import io.lodestar.modeltest.read.ScanChecks;
 import io.lodestar.modeltest.read.StreamChecks;
@@ -58,10 +59,13 @@ final class ReadSteps implements AutoCloseable {
                   0.3,
                   (table, random) -> table.runCommand(random, List.of("audit", table.name())))));
 
-  /** Starts Flink and the Iceberg readers, and adds their steps. */
+  /** Starts Flink, a Kafka gateway and the Iceberg readers, and adds their steps. */
   void startEngines(ModelCluster cluster, boolean usesPython) throws Exception {
     var catalog = engines.register(new CatalogClient(cluster));
     generalSteps.add(new TableStep("Iceberg Java", 1, new JavaIcebergReader(catalog)::checkTables));
+    generalSteps.add(
+        new TableStep(
+            "Kafka consumer", 1, engines.register(new KafkaChecks(cluster))::checkConsumer));
     if (usesPython) {
       generalSteps.add(
           new TableStep(

@@ -174,7 +174,7 @@ public final class TextFormats {
         parseImage(line.required("after")));
   }
 
-  private @Nullable Row parseImage(JsonNode row) {
+  @Nullable Row parseImage(JsonNode row) {
     return row.isNull() ? null : parseRow(row);
   }
 

@@ -62,6 +62,7 @@ public record LocalRun(
     }
     try (var log = new EventLog(file);
         var cluster = ProcessCluster.startWithProxies(directory, spec);
+        var gateways = new FailingGateways(directory, cluster.getServers(), seed);
         var recorder =
             new Recorder(
                 log,
@@ -70,8 +71,10 @@ public record LocalRun(
                 replicaCount,
                 ItemRows.drawSchema(seed))) {
       recorder.startLoad(writesPerSecond);
+      recorder.startKafkaConsumers(gateways.getAddresses());
       new FaultInjector(cluster, log, recorder::waitForHistory, seed)
           .injectFaults(faultKinds, duration);
+      gateways.stopFaults();
       recorder.finishRecording(!faultKinds.contains(FaultKind.SHIFT_ALL_CLOCKS));
     }
   }

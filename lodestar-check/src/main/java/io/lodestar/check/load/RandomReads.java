@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Scans and short streams at random positions. Each method makes one request. */
 final class RandomReads {
@@ -78,13 +79,26 @@ final class RandomReads {
             false,
             selections.drawColumns(List.of()),
             random.nextInt(4) == 0);
+    readWithStalls(endpoint.getName(), query, endpoint::openStream);
+  }
+
+  /** For an interface that has neither projections nor exact times. */
+  void replayFromOffsets(String name, Function<StreamQuery, Endpoint.ChangeSource> opener) {
+    Map<Integer, Long> offsets = drawOffsets();
+    if (!offsets.isEmpty()) {
+      readWithStalls(name, StreamQuery.ofOffsets(offsets, false), opener);
+    }
+  }
+
+  private void readWithStalls(
+      String name, StreamQuery query, Function<StreamQuery, Endpoint.ChangeSource> opener) {
     var pollCount = new AtomicInteger();
     client.readStream(
-        endpoint.getName(),
+        name,
         query,
-        endpoint::openStream,
+        opener,
         _ -> {
-          if (random.nextInt(4000) == 0) {
+          if (ThreadLocalRandom.current().nextInt(4000) == 0) {
             sleepUninterruptibly(Duration.ofSeconds(2));
           }
           return pollCount.incrementAndGet() < 3000;

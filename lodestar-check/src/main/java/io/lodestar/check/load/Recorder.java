@@ -10,6 +10,7 @@ import io.lodestar.check.endpoint.CommandEndpoint;
 import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.endpoint.HttpApiEndpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
+import io.lodestar.check.endpoint.KafkaChangeSource;
 import io.lodestar.check.endpoint.UnavailableException;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.TablePosition;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -156,14 +158,7 @@ public final class Recorder implements AutoCloseable {
         500,
         new KeyedWriter(client, generator, List.of(command, http))::submitWrites);
     for (Endpoint endpoint : List.of(longTimeoutClient, http)) {
-      var follower = new ResumingReader(client, endpoint, BUCKET_COUNT);
-      followers.add(follower);
-      followerThreads.add(
-          startThread(
-              endpoint.getName() + " follower",
-              200,
-              () -> following,
-              () -> follower.followChanges(() -> following)));
+      startFollower(endpoint.getName(), endpoint::openStream);
       startLoop(endpoint.getName() + " scan", 1000, () -> reads.scanTable(endpoint));
       startLoop(endpoint.getName() + " replay", 1000, () -> reads.replayChanges(endpoint));
     }
@@ -187,6 +182,15 @@ public final class Recorder implements AutoCloseable {
 
     Iterator<Runnable> nextCommand = Iterables.cycle(commands).iterator();
     startLoop("cli", 200, () -> nextCommand.next().run());
+  }
+
+  /** Adds a follower and replays through Kafka gateways. The load must have started. */
+  public void startKafkaConsumers(String gateways) {
+    Function<StreamQuery, Endpoint.ChangeSource> opener =
+        query -> new KafkaChangeSource(gateways, tableName, client.getSchema(), query);
+    startFollower(KafkaChangeSource.CLIENT_NAME, opener);
+    startLoop(
+        "kafka replay", 2000, () -> reads.replayFromOffsets(KafkaChangeSource.CLIENT_NAME, opener));
   }
 
   /**
@@ -264,6 +268,17 @@ public final class Recorder implements AutoCloseable {
     retentionProbe.close();
     reusedNameAdmin.close();
     reusedNameClients.forEach(ReusedNameClient::close);
+  }
+
+  private void startFollower(String name, Function<StreamQuery, Endpoint.ChangeSource> opener) {
+    var follower = new ResumingReader(client, name, opener, BUCKET_COUNT);
+    followers.add(follower);
+    followerThreads.add(
+        startThread(
+            name + " follower",
+            200,
+            () -> following,
+            () -> follower.followChanges(() -> following)));
   }
 
   private void startRequests(Endpoint endpoint, double rate, int maxPendingCount) {

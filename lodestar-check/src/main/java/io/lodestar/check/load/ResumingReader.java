@@ -6,26 +6,33 @@ import io.lodestar.testkit.event.StreamQuery;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A reader of all changes that resumes at its own offsets after a failure. */
 final class ResumingReader {
   private final RecordingClient client;
-  private final Endpoint endpoint;
+  private final String name;
+  private final Function<StreamQuery, Endpoint.ChangeSource> opener;
   private final Map<Integer, Long> positions = new ConcurrentHashMap<>();
 
-  ResumingReader(RecordingClient client, Endpoint endpoint, int bucketCount) {
+  ResumingReader(
+      RecordingClient client,
+      String name,
+      Function<StreamQuery, Endpoint.ChangeSource> opener,
+      int bucketCount) {
     this.client = client;
-    this.endpoint = endpoint;
+    this.name = name;
+    this.opener = opener;
     IntStream.range(0, bucketCount).forEach(bucket -> positions.put(bucket, 0L));
   }
 
   /** Reads one stream until it fails, or {@code isRunning} is false. */
   void followChanges(BooleanSupplier isRunning) {
     client.readStream(
-        endpoint.getName(),
+        name,
         StreamQuery.ofOffsets(positions, true),
-        endpoint::openStream,
+        opener,
         change -> {
           if (change != null) {
             positions.put(change.bucket(), change.offset() + 1);

@@ -43,6 +43,18 @@ public final class KafkaGatewayCommand implements Callable<Integer> {
       description = "The advertised addresses of all gateways that share the load, this one too.")
   private List<Address> peers = new ArrayList<>();
 
+  // Off by default, since no port suits several gateways on one host. Set it in production; it
+  // costs nothing between scrapes. See journal/kafka-gateway.md.
+  @Option(
+      names = "--metrics",
+      paramLabel = "HOST:PORT",
+      description = "Serves /metrics for Prometheus at this address.")
+  private @Nullable Address metricsAddress;
+
+  // lz4 sends 42% fewer bytes and gzip 60%. It is off by default because, for one consumer, they
+  // take 1.4 and 2.5 times the gateway's CPU per change, and KafkaJS needs a plug-in for lz4 and
+  // zstd. Turn it on when the network is the limit, or when about ten or more groups share each
+  // batch, where lz4 costs nothing. See "Speed" in journal/kafka-gateway.md.
   @Option(
       names = "--compression",
       paramLabel = "CODEC",
@@ -70,6 +82,7 @@ public final class KafkaGatewayCommand implements Callable<Integer> {
             clientOptions.getConfig(),
             listenAddress,
             Objects.requireNonNullElse(advertisedAddress, listenAddress),
+            metricsAddress,
             peers,
             compression,
             Set.copyOf(revokedCallers),

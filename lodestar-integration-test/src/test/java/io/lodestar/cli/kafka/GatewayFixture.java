@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -44,6 +45,7 @@ final class GatewayFixture implements AutoCloseable {
   final ProcessCluster cluster;
   final Lodestar client;
   final List<LocalGateway> gateways;
+  private final Map<LocalGateway, String> metricsAddresses = new ConcurrentHashMap<>();
   private final List<String> gatewayArguments;
   private final List<String> jvmOptions;
 
@@ -96,7 +98,12 @@ final class GatewayFixture implements AutoCloseable {
   void startGateway(LocalGateway gateway) {
     List<String> arguments = new ArrayList<>(gatewayArguments);
     arguments.addAll(List.of("--server", cluster.getServers(), "--peers", getBootstrapServers()));
+    arguments.add("--metrics=" + getMetricsAddress(gateway));
     gateway.start(arguments, jvmOptions);
+  }
+
+  String getMetricsAddress(LocalGateway gateway) {
+    return metricsAddresses.computeIfAbsent(gateway, _ -> "127.0.0.1:" + Ports.allocatePort());
   }
 
   String getBootstrapServers() {

@@ -18,6 +18,10 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.Polling;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +33,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -288,6 +293,40 @@ class KafkaGatewayIT {
         assertThatThrownBy(() -> admin.describeTopics(List.of(name)).allTopicNames().get())
             .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
       }
+    }
+  }
+
+  @Test
+  void metricsCountWhatConsumersFetch() throws Exception {
+    Table table = fixture.createTable("metered", Schema.parse("id INT", "id"), 1);
+    table.upsertRow(Row.of("id", 1));
+    try (var consumer = fixture.newConsumer(Map.of())) {
+      consumer.assign(listPartitions("metered", 1));
+      pollRecords(consumer, 1);
+      table.upsertRow(Row.of("id", 2));
+      pollRecords(consumer, 1);
+      consumer.seek(new TopicPartition("metered", 0), 100);
+      assertThatThrownBy(() -> consumer.poll(TIMEOUT)).hasMessageContaining("44");
+    }
+
+    var text = new StringBuilder();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (var gateway : fixture.gateways) {
+        URI uri = URI.create("http://" + fixture.getMetricsAddress(gateway) + "/metrics");
+        text.append(http.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString()).body());
+      }
+    }
+    for (String series :
+        List.of(
+            "encoded_changes_total{reader=\"cursor\",topic=\"metered\"}",
+            "encoded_changes_total{reader=\"live\",topic=\"metered\"}",
+            "fetched_bytes_total{topic=\"metered\"}",
+            "fetch_errors_total{error=\"POLICY_VIOLATION\"}",
+            "requests_total{api=\"Fetch\"}",
+            "live_delay_seconds_bucket{le=\"30.0\"}",
+            "cache_bytes",
+            "live_gateways")) {
+      assertThat(text).containsPattern(Pattern.quote("lodestar_gateway_" + series) + " [1-9]");
     }
   }
 

@@ -14,6 +14,10 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Credentials;
 import io.lodestar.launcher.Polling;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -34,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Gateways with credentials. */
 @Timeout(300)
@@ -48,6 +54,7 @@ class KafkaSecurityIT {
     runCerts("init");
     runCerts("issue reader --grant read:orders,write:secrets --token");
     runCerts("issue service --grant read:orders");
+    runCerts("issue prometheus --grant monitor:* --token");
     runCerts("issue former --grant read:* --token");
     String node = certificates.resolve("node").toString();
     fixture =
@@ -147,6 +154,31 @@ class KafkaSecurityIT {
 
       assertThat(response.responses().getFirst().partitions().getFirst().errorCode())
           .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"prometheus, 200", "admin, 200", "reader, 403", "service, 403", "former, 401"})
+  void metricsNeedThePermissionToMonitor(String caller, int expectedStatus) throws Exception {
+    Path callerDirectory = certificates.resolve(caller);
+    URI uri =
+        URI.create(
+            "https://" + fixture.getMetricsAddress(fixture.gateways.getFirst()) + "/metrics");
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
+    if (Files.exists(callerDirectory.resolve("token"))) {
+      request.header(
+          "Authorization", "Bearer " + Files.readString(callerDirectory.resolve("token")).strip());
+    }
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .sslContext(
+                TlsContexts.createClientContext(Credentials.load(callerDirectory)).context())
+            .build()) {
+      var response = http.send(request.build(), BodyHandlers.ofString());
+
+      assertThat(response.statusCode()).isEqualTo(expectedStatus);
+      assertThat(response.body().contains("lodestar_gateway_connections"))
+          .isEqualTo(expectedStatus == 200);
     }
   }
 

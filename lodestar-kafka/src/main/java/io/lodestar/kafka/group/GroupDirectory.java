@@ -92,6 +92,10 @@ public final class GroupDirectory {
     return group;
   }
 
+  public int countActiveGroups() {
+    return listActiveGroups().size();
+  }
+
   /** Returns the groups of all callers that have members. */
   synchronized List<LocalGroup> listActiveGroups() {
     return groups.values().stream().filter(group -> !group.members.isEmpty()).toList();

@@ -21,6 +21,10 @@ final class BatchCache {
     return (long) batch.bytes().length + OVERHEAD_BYTES;
   }
 
+  synchronized long getByteCount() {
+    return byteCount;
+  }
+
   /** Makes a batch of {@code partition} evictable. */
   synchronized void addBatch(PartitionLog partition, EncodedBatch batch) {
     entries.add(new Entry(partition, batch));

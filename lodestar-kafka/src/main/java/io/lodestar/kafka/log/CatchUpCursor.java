@@ -160,7 +160,7 @@ final class CatchUpCursor {
     }
     if (!starts.isEmpty()) {
       try (ChangeStream stream = log.getSource().openRange(starts, ends)) {
-        readStream(new StreamEncoder(stream, log.getName(), log.resources.compression));
+        readStream(new StreamEncoder(stream, log, /* isLive= */ false));
       }
     }
   }

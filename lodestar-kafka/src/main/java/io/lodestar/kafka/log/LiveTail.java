@@ -82,7 +82,7 @@ final class LiveTail {
   }
 
   private void followStream(ChangeStream stream, Map<Integer, PartitionLog> partitions) {
-    var encoder = new StreamEncoder(stream, log.getName(), log.resources.compression);
+    var encoder = new StreamEncoder(stream, log, /* isLive= */ true);
     long openNanos = System.nanoTime();
     long idleCheckNanos = openNanos;
     while (!hasNewPartitions || System.nanoTime() - openNanos < MIN_STREAM_LIFETIME_NANOS) {
@@ -105,7 +105,9 @@ final class LiveTail {
   }
 
   private void publishBatches(List<EncodedBatch> batches, Map<Integer, PartitionLog> partitions) {
+    long nowMillis = System.currentTimeMillis();
     for (EncodedBatch batch : batches) {
+      log.resources.metrics.recordLiveDelay(nowMillis - batch.getFirstTimestampMillis());
       PartitionLog partition = requireNonNull(partitions.get(batch.partition()));
       if (!partition.isClosed) {
         partition.appendLiveBatch(batch);

@@ -1,5 +1,6 @@
 package io.lodestar.kafka.log;
 
+import io.lodestar.kafka.metrics.GatewayMetrics;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -12,9 +13,11 @@ public final class LogResources {
 
   final Compression compression;
   final BatchCache cache;
+  final GatewayMetrics metrics;
   private final ThreadPoolExecutor cursorThreads;
 
-  public LogResources(long heapBytes, Compression compression) {
+  public LogResources(long heapBytes, Compression compression, GatewayMetrics metrics) {
+    this.metrics = metrics;
     this.compression = compression;
     cache = new BatchCache(heapBytes / 4);
     int cursorCount = Math.clamp(heapBytes * 3 / 8 / CURSOR_BYTES, 2, 64);
@@ -26,6 +29,9 @@ public final class LogResources {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("kafka-cursor-", 0).factory());
+    metrics.addGauge("cache_bytes", "Cached record batches.", cache::getByteCount);
+    metrics.addGauge(
+        "queued_cursors", "Cursors that wait for a thread.", cursorThreads.getQueue()::size);
   }
 
   /** Runs {@code cursor} on one of the threads, in order of submission. */

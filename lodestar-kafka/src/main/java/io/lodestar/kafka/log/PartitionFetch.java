@@ -31,6 +31,10 @@ public final class PartitionFetch {
     return index;
   }
 
+  public int getByteCount() {
+    return byteCount;
+  }
+
   public Errors getError() {
     return error;
   }

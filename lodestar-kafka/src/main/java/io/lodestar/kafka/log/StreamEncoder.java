@@ -3,14 +3,12 @@ package io.lodestar.kafka.log;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.kafka.table.TableSource;
-import io.lodestar.kafka.table.TopicName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
 
 /** Turns the changes of one stream into record batches. It is unusable after a failure. */
 final class StreamEncoder {
@@ -19,17 +17,19 @@ final class StreamEncoder {
   private static final int MAX_SPARE_BYTES = 4 << 20;
 
   private final ChangeStream stream;
-  private final Compression compression;
+  private final TopicLog log;
+  private final boolean isLive;
   private final RecordJson json;
   private final Int2ObjectMap<BatchBuilder> openBuilders = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<BatchBuilder> spareBuilders = new ArrayDeque<>();
   private int spareBytes;
   private int readBytes;
 
-  StreamEncoder(ChangeStream stream, TopicName topic, Compression compression) {
+  StreamEncoder(ChangeStream stream, TopicLog log, boolean isLive) {
     this.stream = stream;
-    this.compression = compression;
-    json = new RecordJson(topic);
+    this.log = log;
+    this.isLive = isLive;
+    json = new RecordJson(log.getName());
   }
 
   /**
@@ -44,6 +44,10 @@ final class StreamEncoder {
     }
     openBuilders.values().forEach(builder -> batches.add(finishBatch(builder)));
     openBuilders.clear();
+    log.resources.metrics.recordEncodedChanges(
+        log.getName().toString(),
+        isLive,
+        batches.stream().mapToLong(batch -> batch.endOffset() - batch.startOffset()).sum());
     return batches;
   }
 
@@ -88,6 +92,6 @@ final class StreamEncoder {
       spareBuilders.push(builder);
     }
     return builder.finishBatch(
-        compression, TableSource.getStreamEpoch(stream, builder.getPartition()));
+        log.resources.compression, TableSource.getStreamEpoch(stream, builder.getPartition()));
   }
 }

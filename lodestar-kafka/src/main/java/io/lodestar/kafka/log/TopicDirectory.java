@@ -7,6 +7,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.kafka.table.EpochOffset;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +39,8 @@ public final class TopicDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(TopicDirectory.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private record OpenTable(TableSource source, TopicLog rows, TopicLog envelopes) {
+  /** The cached batches have the columns of {@code schema}, or of a later one. */
+  private record OpenTable(TableSource source, Schema schema, TopicLog rows, TopicLog envelopes) {
     TopicLog getLog(TopicName topic) {
       return topic.hasEnvelopes() ? envelopes : rows;
     }
@@ -114,25 +117,31 @@ public final class TopicDirectory {
     if (!table.getInfo().name().equals(topic.table())) {
       throw newUnknownTopicException(name);
     }
-    return tables
-        .compute(
-            topic.table(),
-            (_, known) ->
-                known != null
-                        && !known.source().isObsolete()
-                        && known.source().getInfo().uuid().equals(table.getInfo().uuid())
-                    ? known
-                    : createTopics(table))
-        .getLog(topic);
+    return tables.compute(topic.table(), (_, known) -> updateTopics(known, table)).getLog(topic);
   }
 
-  private OpenTable createTopics(Table table) {
-    var source = new TableSource(table);
-    String name = table.getInfo().name();
+  /** After a change of the columns, a new consumer must not get batches with the earlier ones. */
+  private OpenTable updateTopics(@Nullable OpenTable known, Table table) {
+    TableInfo info = table.getInfo();
+    if (known == null
+        || known.source().isObsolete()
+        || !known.source().getInfo().uuid().equals(info.uuid())) {
+      return createTopics(new TableSource(table), info);
+    }
+    if (known.schema().equals(info.schema())) {
+      return known;
+    }
+    known.rows().closePartitions();
+    known.envelopes().closePartitions();
+    return createTopics(known.source(), info);
+  }
+
+  private OpenTable createTopics(TableSource source, TableInfo info) {
     return new OpenTable(
         source,
-        new TopicLog(new TopicName(name, false), source, resources),
-        new TopicLog(new TopicName(name, true), source, resources));
+        info.schema(),
+        new TopicLog(new TopicName(info.name(), false), source, resources),
+        new TopicLog(new TopicName(info.name(), true), source, resources));
   }
 
   private static TopicName authorizeTopic(String name, Caller caller) {

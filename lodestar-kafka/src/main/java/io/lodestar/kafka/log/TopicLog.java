@@ -5,6 +5,7 @@ import io.lodestar.kafka.table.TableSource;
 import io.lodestar.kafka.table.TopicName;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -56,6 +57,12 @@ public final class TopicLog {
     partitions.put(index, partition);
     tail.requestReopening();
     return partition;
+  }
+
+  /** Frees the cache and the stream of a log that another has replaced. */
+  synchronized void closePartitions() {
+    List.copyOf(partitions.values()).forEach(this::closePartition);
+    tail.requestReopening();
   }
 
   void closePartition(PartitionLog partition) {

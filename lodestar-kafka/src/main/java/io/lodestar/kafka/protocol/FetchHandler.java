@@ -6,6 +6,7 @@ import io.lodestar.kafka.log.PartitionFetch;
 import io.lodestar.kafka.log.ResponseBudget;
 import io.lodestar.kafka.log.TopicDirectory;
 import io.lodestar.kafka.log.TopicReader;
+import io.lodestar.kafka.metrics.GatewayMetrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,11 +29,17 @@ final class FetchHandler {
 
   private final TopicDirectory topics;
   private final GatewayMembership membership;
+  private final GatewayMetrics metrics;
 
   /** What unsent responses may still hold. Once it is used up, each has only one batch. */
   private final AtomicLong freeResponseBytes;
 
-  FetchHandler(TopicDirectory topics, GatewayMembership membership, long responseBytes) {
+  FetchHandler(
+      TopicDirectory topics,
+      GatewayMembership membership,
+      long responseBytes,
+      GatewayMetrics metrics) {
+    this.metrics = metrics;
     this.topics = topics;
     this.membership = membership;
     freeResponseBytes = new AtomicLong(responseBytes);
@@ -53,6 +60,7 @@ final class FetchHandler {
             .map(topic -> resolveTopic(topic, session, clientId, isOutdated))
             .toList();
     readUntilComplete(request, fetches, session);
+    fetches.forEach(this::recordMetrics);
     return new FetchResponseData().setResponses(fetches.stream().map(this::toResponse).toList());
   }
 
@@ -130,6 +138,20 @@ final class FetchHandler {
           || !session.waitForWakeUp(timeoutNanos)) {
         return;
       }
+    }
+  }
+
+  private void recordMetrics(TopicFetch fetch) {
+    long byteCount = 0;
+    for (PartitionFetch partition : fetch.partitions()) {
+      if (partition.getError() == Errors.NONE) {
+        byteCount += partition.getByteCount();
+      } else {
+        metrics.recordFetchError(partition.getError().name());
+      }
+    }
+    if (byteCount > 0) {
+      metrics.recordFetchedBytes(fetch.name(), byteCount);
     }
   }
 

@@ -2,6 +2,7 @@ package io.lodestar.kafka.protocol;
 
 import io.lodestar.core.security.AuthenticationException;
 import io.lodestar.core.security.Caller;
+import io.lodestar.kafka.metrics.GatewayMetrics;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -36,12 +37,18 @@ final class GatewayConnection {
   private final RequestRouter router;
   private final @Nullable GatewayTls tls;
   private final Semaphore largeRequestBytes;
+  private final GatewayMetrics metrics;
   private final ConsumerSession session;
   private final long acceptNanos = System.nanoTime();
   private volatile long deadlineNanos = acceptNanos + IDLE_TIMEOUT.toNanos();
 
   GatewayConnection(
-      Socket socket, RequestRouter router, @Nullable GatewayTls tls, Semaphore largeRequestBytes) {
+      Socket socket,
+      RequestRouter router,
+      @Nullable GatewayTls tls,
+      Semaphore largeRequestBytes,
+      GatewayMetrics metrics) {
+    this.metrics = metrics;
     this.socket = socket;
     this.router = router;
     this.tls = tls;
@@ -60,6 +67,7 @@ final class GatewayConnection {
         serveRequest(input.readInt(), input, output);
       }
     } catch (RuntimeException | SSLException e) {
+      metrics.recordClosedConnection(e instanceof SSLException ? "tls" : "request");
       LOG.warn("Closing the connection from {}: {}", session.remoteAddress, e.toString());
     } catch (IOException | InterruptedException e) {
       LOG.debug("The connection from {} ended", session.remoteAddress, e);

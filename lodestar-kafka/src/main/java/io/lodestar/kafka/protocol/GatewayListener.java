@@ -1,6 +1,7 @@
 package io.lodestar.kafka.protocol;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.kafka.metrics.GatewayMetrics;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -25,12 +26,19 @@ public final class GatewayListener {
   private final ServerSocket serverSocket;
   private final RequestRouter router;
   private final @Nullable GatewayTls tls;
+  private final GatewayMetrics metrics;
   private final long maxConnectionCount;
   private final Semaphore largeRequestBytes = new Semaphore(LARGE_REQUEST_BYTES, /* fair= */ true);
   private final Set<GatewayConnection> connections = ConcurrentHashMap.newKeySet();
 
   public GatewayListener(
-      ServerSocket serverSocket, RequestRouter router, @Nullable GatewayTls tls, long memoryBytes) {
+      ServerSocket serverSocket,
+      RequestRouter router,
+      @Nullable GatewayTls tls,
+      long memoryBytes,
+      GatewayMetrics metrics) {
+    this.metrics = metrics;
+    metrics.addGauge("connections", "Open connections of consumers and peers.", connections::size);
     this.serverSocket = serverSocket;
     this.router = router;
     this.tls = tls;
@@ -51,12 +59,13 @@ public final class GatewayListener {
   }
 
   private void startConnection(Socket socket) {
-    var connection = new GatewayConnection(socket, router, tls, largeRequestBytes);
+    var connection = new GatewayConnection(socket, router, tls, largeRequestBytes, metrics);
     if (connections.size() >= maxConnectionCount) {
       LOG.warn(
           "Refusing {}: this heap allows {} connections",
           socket.getRemoteSocketAddress(),
           maxConnectionCount);
+      metrics.recordClosedConnection("limit");
       connection.close();
       return;
     }

@@ -8,6 +8,7 @@ import io.lodestar.kafka.group.GroupAdminHandler;
 import io.lodestar.kafka.group.GroupDirectory;
 import io.lodestar.kafka.group.MembershipHandler;
 import io.lodestar.kafka.log.TopicDirectory;
+import io.lodestar.kafka.metrics.GatewayMetrics;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
@@ -75,6 +76,7 @@ public final class RequestRouter {
   private static final Set<ApiKeys> UNAUTHENTICATED_KEYS =
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
 
+  private final GatewayMetrics metrics;
   private final SaslHandler sasl;
   private final MetadataHandler metadata;
   private final OffsetsHandler offsets;
@@ -89,11 +91,13 @@ public final class RequestRouter {
       GroupDirectory groups,
       GatewayMembership membership,
       @Nullable Authenticator authenticator,
-      long responseBytes) {
+      long responseBytes,
+      GatewayMetrics metrics) {
+    this.metrics = metrics;
     sasl = new SaslHandler(authenticator);
     metadata = new MetadataHandler(topics, membership);
     offsets = new OffsetsHandler(topics);
-    fetches = new FetchHandler(topics, membership, responseBytes);
+    fetches = new FetchHandler(topics, membership, responseBytes, metrics);
     members = new MembershipHandler(groups, topics, membership);
     commits = new CommitHandler(groups, topics);
     groupAdmin = new GroupAdminHandler(groups, topics);
@@ -117,6 +121,7 @@ public final class RequestRouter {
     if (session.caller == null && !UNAUTHENTICATED_KEYS.contains(key)) {
       throw new InvalidRequestException(key.name + " needs a client certificate or a SASL token");
     }
+    metrics.recordRequest(key.name);
     AbstractRequest request =
         AbstractRequest.parseRequest(key, version, new ByteBufferAccessor(frame)).request;
     return SendBuilder.buildResponseSend(

@@ -1,0 +1,2 @@
+/** The gateway's metrics, and their endpoint for Prometheus. */
+package io.lodestar.kafka.metrics;
