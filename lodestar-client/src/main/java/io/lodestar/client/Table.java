@@ -11,6 +11,7 @@ import io.lodestar.client.internal.dispatch.Request;
 import io.lodestar.client.internal.dispatch.WriteRequest;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.stream.NamedReaderClient;
+import io.lodestar.client.internal.stream.ReturnedRows;
 import io.lodestar.client.internal.stream.SessionStream;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.NamedReaders;
@@ -148,6 +149,39 @@ public final class Table {
    */
   public CompletableFuture<WriteResult> writeAsync(Write write, String idempotencyKey) {
     return submitWrite(write, idempotencyKey);
+  }
+
+  /**
+   * Applies one upsert or update, and returns the row that it has left, whatever later writes do.
+   * The result is empty if a guard failed. It also needs the read permission: if the write applies
+   * and its row cannot be read, the outcome counts as unknown.
+   */
+  public Optional<StoredRow> writeReturningRow(Write write) {
+    return context.getClient().awaitMutation(() -> writeReturningRowAsync(write, null));
+  }
+
+  /** Like {@link #writeReturningRow(Write)}. A repetition with the key gets the original row. */
+  public Optional<StoredRow> writeReturningRow(Write write, String idempotencyKey) {
+    return context.getClient().awaitMutation(() -> writeReturningRowAsync(write, idempotencyKey));
+  }
+
+  public CompletableFuture<Optional<StoredRow>> writeReturningRowAsync(
+      Write write, @Nullable String idempotencyKey) {
+    if (!write.leavesOneRow()) {
+      return CompletableFuture.failedFuture(
+          new LodestarException(
+              ErrorCode.INVALID_ARGUMENT, "only a single upsert or update can return its row"));
+    }
+    return submitWrite(write, idempotencyKey)
+        .thenCompose(
+            result ->
+                result instanceof WriteResult.Applied applied
+                    ? ReturnedRows.fetchRow(
+                            this, write.encodeKey(getSchema()), applied.bucket(), applied.offset())
+                        .thenApply(
+                            row ->
+                                Optional.of(new StoredRow(row, applied.bucket(), applied.offset())))
+                    : CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /** Returns the row as of the last acknowledged write to its key, or a later one. */

@@ -72,6 +72,21 @@ public final class Write {
         : operations.stream().map(operation -> new Write(List.of(operation))).toList();
   }
 
+  boolean leavesOneRow() {
+    return operations.size() == 1 && operations.get(0).kind() != Kind.DELETE;
+  }
+
+  /** Returns the first operation's primary key, or null if its columns have been renamed. */
+  byte @Nullable [] encodeKey(Schema schema) {
+    var key = new RowBuilder(schema);
+    try {
+      schema.getPrimaryKey().forEach(name -> key.set(name, operations.get(0).row().getValue(name)));
+      return key.toKey();
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+
   /** Encodes this write, or throws {@link IllegalArgumentException}. */
   byte[] encode(Schema schema) {
     var output = new ByteWriter(256);

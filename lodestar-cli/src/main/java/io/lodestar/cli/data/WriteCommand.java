@@ -1,6 +1,5 @@
 package io.lodestar.cli.data;
 
-import static io.lodestar.cli.output.ResultPrinter.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.cli.ClientOptions;
@@ -10,25 +9,20 @@ import io.lodestar.cli.load.DebeziumEvents;
 import io.lodestar.cli.output.OutputClosedException;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.client.Lodestar;
-import io.lodestar.client.LodestarException;
-import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Table;
-import io.lodestar.client.WriteCallback;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.json.JsonTransaction;
 import io.lodestar.core.protocol.RepetitionProbes;
-import io.lodestar.core.protocol.WriteStatus;
-import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaMismatchException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,6 +44,7 @@ import picocli.CommandLine.Parameters;
       "  {\"op\": \"batch\", \"ops\": [...]}",
       "  {\"op\": \"transaction\", \"ops\": [{\"table\": \"orders\", \"op\": ...}, ...]}",
       "Conditions: \"if\": \"stock >= 2\", \"if_version\": 41, \"if_exists\": false",
+      "With \"returning\": true, the result of an upsert or update has its row.",
       "A line with an \"idempotency_key\" applies at most once, however often it is sent.",
       "The key is a UUIDv7, or TIME/NAME such as \"2027-01-10T08:30:00Z/order-1041\"."
     })
@@ -79,10 +74,7 @@ public final class WriteCommand implements Callable<Integer> {
       Table table = client.openTable(tableName);
       var pipeline = new RequestPipeline(table, new WriteHandler(client, table, inputFormat));
       StandardStreams streams = output.getStreams();
-      return pipeline.run(
-          streams.in(),
-          output.openPrinter("status", "bucket", "offset", "error", "failed_op", "results"),
-          streams);
+      return pipeline.run(streams.in(), output.openPrinter(WriteLineResult.FIELD_NAMES), streams);
     } catch (OutputClosedException e) {
       throw new CommandException(
           "standard output was closed before all operations were written", e);
@@ -118,35 +110,10 @@ public final class WriteCommand implements Callable<Integer> {
             || !JsonTransaction.isTransaction(json, offset, length)) {
           throw e;
         }
-        addTransaction(Arrays.copyOfRange(json, offset, offset + length), buffer, result);
+        byte[] line = Arrays.copyOfRange(json, offset, offset + length);
+        WriteLineResult.forwardFields(transactions.commitLine(line, buffer), result);
+        sequencer.recordWrite(result);
       }
-    }
-
-    private void addTransaction(
-        byte[] json, RequestBuffer buffer, CompletableFuture<@Nullable Object[]> result) {
-      var unused =
-          transactions
-              .commitLine(json, buffer)
-              .whenComplete(
-                  (fields, failure) -> {
-                    if (failure == null) {
-                      result.complete(selectFields(fields));
-                    } else {
-                      result.completeExceptionally(FutureFailures.unwrapFailure(failure));
-                    }
-                  });
-      sequencer.recordWrite(result);
-    }
-
-    private static @Nullable Object[] selectFields(Map<String, Object> fields) {
-      return new Object[] {
-        fields.get("status"),
-        null,
-        null,
-        null,
-        fields.getOrDefault("failed_op", ABSENT),
-        fields.getOrDefault("results", ABSENT)
-      };
     }
 
     private void addWrite(
@@ -174,14 +141,15 @@ public final class WriteCommand implements Callable<Integer> {
                           line.length))
                   .operation()
                   .toByteArray());
+      var callback = new WriteLineResult(table, parser.getReturningKey(), result);
       if (parsed.idempotencyKey() == null) {
         sequencer.awaitUnkeyedTurn(buffer);
-        buffer.addWrite(parsed.operation(), new ResultCallback(result));
+        buffer.addWrite(parsed.operation(), callback);
       } else {
         byte[] write = parsed.operation().toByteArray();
         sequencer.awaitKeyedTurn(
             buffer, WriteSequencer.listRows(table.getInfo().id(), parser.getSchema(), write));
-        buffer.addIdempotentWrite(write, parsed.idempotencyKey(), new ResultCallback(result));
+        buffer.addIdempotentWrite(write, parsed.idempotencyKey(), callback);
       }
       sequencer.recordWrite(result);
     }
@@ -194,23 +162,24 @@ public final class WriteCommand implements Callable<Integer> {
         SchemaMismatchException failure,
         RequestBuffer buffer,
         CompletableFuture<@Nullable Object[]> result) {
-      List<String> keys = new ArrayList<>();
+      List<Consumer<byte[]>> probeSenders = new ArrayList<>();
       Function<Schema, List<byte[]>> encoder =
           earlier -> {
-            var parsed =
-                parseLine(
-                    new JsonRequestParser(earlier), new DebeziumEvents(), json, 0, json.length);
+            var parser = new JsonRequestParser(earlier);
+            var parsed = parseLine(parser, new DebeziumEvents(), json, 0, json.length);
             if (parsed == null || parsed.idempotencyKey() == null) {
               return List.of();
             }
-            keys.add(parsed.idempotencyKey());
+            String key = parsed.idempotencyKey();
+            var callback = new WriteLineResult(table, parser.getReturningKey(), result);
+            probeSenders.add(probe -> buffer.addIdempotentWrite(probe, key, callback));
             return List.of(parsed.operation().toByteArray());
           };
       List<byte[]> probes = RepetitionProbes.encodeProbes(schema, encoder, failure);
       if (probes.isEmpty()) {
         throw failure;
       }
-      buffer.addIdempotentWrite(probes.getFirst(), keys.getLast(), new ResultCallback(result));
+      probeSenders.getLast().accept(probes.getFirst());
     }
 
     /** Returns null for a line that asks for no write. */
@@ -233,45 +202,12 @@ public final class WriteCommand implements Callable<Integer> {
 
     @Override
     public @Nullable Object[] formatFailure(RuntimeException failure) {
-      return new Object[] {
-        failure instanceof OutcomeUnknownException ? "unknown" : "rejected",
-        null,
-        null,
-        failure.getMessage(),
-        ABSENT,
-        ABSENT
-      };
+      return WriteLineResult.formatFailure(failure);
     }
 
     @Override
     public int estimateResultBytes() {
       return 1 << 10;
-    }
-  }
-
-  private record ResultCallback(CompletableFuture<@Nullable Object[]> result)
-      implements WriteCallback {
-    @Override
-    public void onResult(WriteStatus status, int bucket, long offset) {
-      result.complete(new Object[] {status.getJsonName(), bucket, offset, null, ABSENT, ABSENT});
-    }
-
-    @Override
-    public void onUnmetCondition(WriteStatus status, int bucket, int operationIndex) {
-      result.complete(
-          new Object[] {
-            status.getJsonName(),
-            bucket,
-            null,
-            null,
-            operationIndex < 0 ? ABSENT : operationIndex,
-            ABSENT
-          });
-    }
-
-    @Override
-    public void onFailure(LodestarException failure) {
-      result.completeExceptionally(failure);
     }
   }
 }

@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * {"op": "batch", "ops": [...]}
  * </pre>
  *
- * All but a batch may have the conditions {@code if}, {@code if_version} and {@code if_exists}.
+ * All but a batch may have the conditions {@code if}, {@code if_version} and {@code if_exists}. A
+ * single upsert or update may have {@code "returning": true}.
  */
 public final class JsonRequestParser {
   /** Leaves space for base64 and escapes in an operation of the maximum size. */
@@ -56,10 +57,15 @@ public final class JsonRequestParser {
 
   private static final Map<String, List<String>> FIELDS_BY_OPERATION =
       Map.of(
-          "upsert", List.of("row", "if", "if_version", "if_exists"),
-          "update", List.of("key", "set", "add", "max", "min", "if", "if_version", "if_exists"),
+          "upsert", List.of("row", "if", "if_version", "if_exists", "returning"),
+          "update",
+              List.of(
+                  "key", "set", "add", "max", "min", "if", "if_version", "if_exists", "returning"),
           "delete", List.of("key", "if", "if_version", "if_exists"),
           "batch", List.of("ops"));
+
+  private static final String RETURNING_ERROR =
+      "'returning' is only for a single write, not in a batch, a transaction or a multi-write";
 
   private final Schema schema;
   private final RowBuilder row;
@@ -69,6 +75,7 @@ public final class JsonRequestParser {
   private final ByteWriter output = new ByteWriter();
   private boolean acceptsIdempotencyKey;
   private boolean isInTransaction;
+  private boolean returnsRow;
   private @Nullable String idempotencyKey;
   private String lastExpression = "";
   private List<Comparison> lastComparisons = List.of();
@@ -89,6 +96,11 @@ public final class JsonRequestParser {
     output.clear();
     parseDocument(json, offset, length, parser -> readOperation(parser, false));
     return output;
+  }
+
+  /** Returns the primary key of the last operation if that has {@code returning}, else null. */
+  public byte @Nullable [] getReturningKey() {
+    return returnsRow ? row.toKey() : null;
   }
 
   /** An encoded operation, in a buffer that the next call reuses, and its idempotency key. */
@@ -143,6 +155,7 @@ public final class JsonRequestParser {
             output.clear();
             try {
               readOperation(parser, false);
+              checkArgument(!returnsRow, RETURNING_ERROR);
             } catch (IllegalArgumentException e) {
               throw OperationErrors.addIndex("writes", operations.size(), e);
             }
@@ -240,6 +253,7 @@ public final class JsonRequestParser {
     row.clear();
     operands.clear();
     conditions.clear();
+    returnsRow = false;
     String kind = null;
     List<String> fields = new ArrayList<>(4);
     for (String field; (field = parser.nextFieldName()) != null; ) {
@@ -340,6 +354,11 @@ public final class JsonRequestParser {
       case "if_exists" -> {
         checkArgument(token.isBoolean(), "'if_exists' must be true or false");
         conditions.add(parser.getBooleanValue() ? Condition.ROW_EXISTS : Condition.ROW_ABSENT);
+      }
+      case "returning" -> {
+        checkArgument(token.isBoolean(), "'returning' must be true or false");
+        returnsRow = parser.getBooleanValue();
+        checkArgument(!returnsRow || !(inBatch || isInTransaction), RETURNING_ERROR);
       }
       default -> parser.skipChildren(); // checkFields reports it, once the operation is known.
     }

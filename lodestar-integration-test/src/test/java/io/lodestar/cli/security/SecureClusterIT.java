@@ -342,6 +342,8 @@ class SecureClusterIT {
     assertThat(sendHttp("reader", "orders/lookup", KEY)).startsWith("200 {\"row\":{\"id\":1}");
     assertThat(sendHttp("reader", "orders/changes", null)).startsWith("200").contains("insert");
     assertThat(sendHttp("reader", "orders/write", UPSERT)).startsWith("403");
+    assertThat(sendHttp("writer", "orders/write", "{\"returning\":true," + UPSERT.substring(1)))
+        .startsWith("403");
     assertThat(sendHttp("writer", "orders/write", "{\"op\":\"delete\",\"key\":{\"id\":2}}"))
         .startsWith("200")
         .contains("not_found");

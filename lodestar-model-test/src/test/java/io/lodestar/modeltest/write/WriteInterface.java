@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.IdempotencyKeys;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
 import io.lodestar.client.WriteResult;
 import io.lodestar.modeltest.format.ClientObjects;
@@ -15,11 +16,16 @@ import io.lodestar.modeltest.harness.ClientRole;
 import io.lodestar.modeltest.harness.CommandRunner;
 import io.lodestar.modeltest.harness.HttpCaller;
 import io.lodestar.modeltest.harness.RandomTable;
+import io.lodestar.modeltest.model.ModelChange;
+import io.lodestar.modeltest.model.ModelRows;
 import io.lodestar.modeltest.model.Operation;
 import io.lodestar.modeltest.model.Outcome;
 import java.net.http.HttpResponse;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -44,14 +50,21 @@ enum WriteInterface {
     @Override
     List<Outcome> submitWrites(RandomTable table, Random random, List<List<Operation>> writes) {
       Table handle = table.getHandle(ClientRole.WRITE);
-      return writes.stream()
-          .map(
-              write ->
-                  submitTwice(
-                      random,
-                      key ->
-                          awaitOutcome(handle.writeAsync(ClientObjects.toClientWrite(write), key))))
-          .toList();
+      Map<String, Runnable> rowChecks = new LinkedHashMap<>();
+      List<Outcome> outcomes = new ArrayList<>();
+      for (List<Operation> write : writes) {
+        outcomes.add(
+            submitTwice(
+                random,
+                key -> {
+                  Outcome outcome =
+                      awaitOutcome(handle.writeAsync(ClientObjects.toClientWrite(write), key));
+                  rowChecks.put(key, () -> checkReturnedRow(table, write, key, outcome));
+                  return outcome;
+                }));
+      }
+      rowChecks.values().forEach(Runnable::run);
+      return outcomes;
     }
   },
 
@@ -95,6 +108,31 @@ enum WriteInterface {
   /** Returns whether a write is sent without waiting for the one before. */
   boolean isPipelined() {
     return this == JAVA_PIPELINED || this == COMMAND_LINE;
+  }
+
+  /** Repeats an applied write, whose row later ones may have replaced, and checks that row. */
+  private static void checkReturnedRow(
+      RandomTable table, List<Operation> write, String idempotencyKey, Outcome outcome) {
+    if (outcome.offset() == null
+        || write.size() > 1
+        || write.getFirst().type() == Operation.Type.DELETE) {
+      return;
+    }
+    ModelChange change =
+        table
+            .model()
+            .listChanges(
+                Map.of(outcome.bucket(), outcome.offset()),
+                Map.of(outcome.bucket(), outcome.offset() + 1))
+            .getFirst();
+    StoredRow returned =
+        table
+            .getHandle(ClientRole.WRITE)
+            .writeReturningRow(ClientObjects.toClientWrite(write), idempotencyKey)
+            .orElseThrow();
+    assertThat(ClientObjects.toModelRow(returned.row()))
+        .as("row returned by %s", write)
+        .isEqualTo(ModelRows.projectRow(change.after(), table.getColumns()));
   }
 
   private static Outcome submitTwice(Random random, Function<String, Outcome> submitWithKey) {

@@ -175,7 +175,7 @@ final class RowRoutes {
     return page;
   }
 
-  private static int estimateBytes(Row row) {
+  static int estimateBytes(Row row) {
     int byteCount = 0;
     for (Object value : row.toMap().values()) {
       byteCount +=

@@ -8,22 +8,29 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RequestBuffer;
+import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.WriteCallback;
+import io.lodestar.client.internal.stream.ReturnedRows;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Permission;
+import io.lodestar.server.api.ByteBudget.Reservation;
 import io.lodestar.server.api.TableCache.NamedTable;
 import io.lodestar.server.http.HttpCall;
+import io.lodestar.server.http.HttpException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one write, or many independent ones. */
@@ -42,14 +49,41 @@ final class WriteRoutes {
     exchanges.serveTableBody(
         call,
         name,
-        (table, body, _) -> {
+        (table, body, reservation) -> {
+          var returningKey = new AtomicReference<byte @Nullable []>();
           ParsedWrites writes =
               ParsedWrites.parse(
                   table,
                   key.isPresent(),
-                  parser -> List.of(parser.parseOperation(body, 0, body.length).toByteArray()));
-          return await(submitWrites(call, table, writes, key, Optional.empty()).getFirst());
+                  parser -> {
+                    byte[] write = parser.parseOperation(body, 0, body.length).toByteArray();
+                    returningKey.set(parser.getReturningKey());
+                    return List.of(write);
+                  });
+          byte[] rowKey = returningKey.get();
+          if (rowKey != null) {
+            call.checkPermission(Permission.READ, table.getInfo().name());
+          }
+          Map<String, @Nullable Object> result =
+              await(submitWrites(call, table, writes, key, Optional.empty()).getFirst());
+          if (rowKey != null
+              && result.get("offset") instanceof Long offset
+              && result.get("bucket") instanceof Integer bucket) {
+            Row row = await(ReturnedRows.fetchRow(table, rowKey, bucket, offset));
+            reserveReturnedRow(row, reservation);
+            result.put("row", row.toMap());
+          }
+          return result;
         });
+  }
+
+  private static void reserveReturnedRow(Row row, Reservation reservation) {
+    try {
+      reservation.resize(RowRoutes.estimateBytes(row), Duration.ZERO);
+    } catch (HttpException e) {
+      // Status 503 would say that the write had no effect.
+      throw new HttpException(504, "the write applied, but " + e.getMessage());
+    }
   }
 
   void writeMany(HttpCall call, NamedTable name) throws IOException {
@@ -65,7 +99,7 @@ final class WriteRoutes {
           if (key.isPresent() && !writes.hasProbes()) {
             checkDistinctRows(writes.getSchema(), writes.getWrites());
           }
-          List<CompletableFuture<Object>> results =
+          List<CompletableFuture<Map<String, @Nullable Object>>> results =
               submitWrites(
                   call, table, writes, key, key.map(KeyIdentity::formatLegacyFirstElementKey));
           if (writes.hasProbes()
@@ -87,7 +121,7 @@ final class WriteRoutes {
    * @param legacyFirstKey under which 0.3.0 may have stored the result of the first write. That
    *     write is sent with its own key only if there is no such result.
    */
-  private static List<CompletableFuture<Object>> submitWrites(
+  private static List<CompletableFuture<Map<String, @Nullable Object>>> submitWrites(
       HttpCall call,
       Table table,
       ParsedWrites parsed,
@@ -95,7 +129,7 @@ final class WriteRoutes {
       Optional<String> legacyFirstKey) {
     List<byte[]> writes = parsed.getWrites();
     RequestBuffer buffer = table.newRequestBuffer();
-    List<CompletableFuture<Object>> results = new ArrayList<>();
+    List<CompletableFuture<Map<String, @Nullable Object>>> results = new ArrayList<>();
     var timing = new ServerTiming();
     for (byte[] write : writes) {
       int index = results.size();
@@ -134,19 +168,20 @@ final class WriteRoutes {
     return results;
   }
 
-  private static void throwIfAllFailed(List<CompletableFuture<Object>> results, ErrorCode code) {
+  private static void throwIfAllFailed(
+      List<? extends CompletableFuture<?>> results, ErrorCode code) {
     if (!results.isEmpty() && results.stream().allMatch(result -> hasFailedWith(result, code))) {
       var unused = await(results.getFirst());
     }
   }
 
-  private static boolean hasFailedWith(CompletableFuture<Object> result, ErrorCode code) {
+  private static boolean hasFailedWith(CompletableFuture<?> result, ErrorCode code) {
     return await(
         result.handle(
             (_, failure) -> failure instanceof LodestarException e && e.getCode() == code));
   }
 
-  private static boolean isRefusedAsUntimed(CompletableFuture<Object> result) {
+  private static boolean isRefusedAsUntimed(CompletableFuture<?> result) {
     return await(
         result.handle(
             (_, failure) ->
@@ -189,7 +224,7 @@ final class WriteRoutes {
     }
   }
 
-  private static Object describeFailure(Throwable failure) {
+  private static Map<String, @Nullable Object> describeFailure(Throwable failure) {
     Map<String, @Nullable Object> fields =
         newResult(
             "status",
@@ -201,7 +236,8 @@ final class WriteRoutes {
     return fields;
   }
 
-  private record WriteResponse(CompletableFuture<Object> result) implements WriteCallback {
+  private record WriteResponse(CompletableFuture<Map<String, @Nullable Object>> result)
+      implements WriteCallback {
     @Override
     public void onResult(WriteStatus status, int bucket, long offset) {
       result.complete(newResult("status", status.getJsonName(), bucket, "offset", offset));

@@ -94,7 +94,10 @@ paths:
           application/json:
             schema:
               oneOf:
-                - $ref: "#/components/schemas/Operation"
+                - allOf: [{$ref: "#/components/schemas/OperationFields"}]
+                  properties:
+                    returning: {type: boolean, description: Whether the result of an upsert or update has its row. Needs the read permission.}
+                  unevaluatedProperties: false
                 - $ref: "#/components/schemas/Batch"
       responses:
         "200":
@@ -529,6 +532,7 @@ components:
         status: {enum: [applied, condition_failed, not_found]}
         bucket: {type: integer}
         offset: {type: [integer, "null"], format: int64}
+        row: {$ref: "#/components/schemas/Row", description: "With returning, the row that an applied write has left."}
         failed_op: {type: integer, description: The index of the first operation that failed in a batch of several.}
     WriteFailure:
       type: object

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.stream.ReturnedRows;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.TableRouting;
@@ -33,6 +34,7 @@ public final class TableContext {
   private final TableRefresher refresher;
   private final RouteTable routes;
   private final RouteLoader loader;
+  private final ReturnedRows returnedRows = new ReturnedRows();
 
   /** The newest version that a routing had. {@link #routedInfo} is the definition in it. */
   private long metadataVersion;
@@ -76,6 +78,10 @@ public final class TableContext {
    */
   public void setColdReadGate(MemoryGate gate) {
     coldReadGate = gate;
+  }
+
+  public ReturnedRows getReturnedRows() {
+    return returnedRows;
   }
 
   public TableDefinition getDefinition() {
