@@ -375,6 +375,7 @@ class StatusPageIT {
       Table table = cluster.client.createTable(createSpec(name, 3).withReplicaCount(1));
       writeRows(table, 1);
       table.getReaders().commitOffsets(name, Map.of(0, 0L, 1, 0L, 2, 0L));
+      openPage(cluster, 1);
       // A graceful stop flushes the rows, so that their deletes need entries of their own.
       restartNodeOfPage(cluster, 1, cluster.processes::stopNode);
       waitUntil("the rows are counted", () -> readField("Rows, at most").equals("300"));
