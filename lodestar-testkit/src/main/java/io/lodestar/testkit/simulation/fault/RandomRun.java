@@ -53,7 +53,7 @@ public final class RandomRun {
 
   /** Runs {@code seed}, and throws {@link AssertionError} if a promise or liveness is violated. */
   public static Summary run(long seed) {
-    if (seed >= TransactionRun.FIRST_SEED) {
+    if (seed >= TransactionRun.FIRST_SEED && seed < TransactionRun.END_SEED) {
       return TransactionRun.run(seed);
     }
     var simulation = new Simulation(seed);

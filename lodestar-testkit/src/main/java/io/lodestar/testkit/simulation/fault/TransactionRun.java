@@ -46,11 +46,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One simulation of transactions under faults, for the seeds from {@link #FIRST_SEED} on. It checks
- * P7 and P8, that stock plus orders is conserved, and that every prepare ends without its client.
+ * One simulation of transactions under faults, for the seeds from {@link #FIRST_SEED} to before
+ * {@link #END_SEED}. It checks P7 and P8, that stock plus orders is conserved, and that every
+ * prepare ends without its client.
  */
 final class TransactionRun {
   static final long FIRST_SEED = 40_000_000;
+  static final long END_SEED = 50_000_000;
 
   private static final Logger logger = LoggerFactory.getLogger(TransactionRun.class);
 
