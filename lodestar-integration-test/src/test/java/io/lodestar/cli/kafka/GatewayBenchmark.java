@@ -46,6 +46,7 @@ class GatewayBenchmark {
   private static final int REPETITION_COUNT = Integer.getInteger("gateway.repetitions", 3);
   private static final String TOPIC = System.getProperty("gateway.topic", "inventory");
   private static final String CODECS = System.getProperty("gateway.compression", "none");
+  private static final String JVM_OPTIONS = System.getProperty("gateway.jvm", "");
   private static final int BUCKET_COUNT = 48;
   private static final int KEY_COUNT = 200_000;
   private static final Executor THREADS = task -> Thread.ofPlatform().daemon().start(task);
@@ -72,7 +73,7 @@ class GatewayBenchmark {
 
   @Test
   void measureChangesPerCpuSecond(@TempDir Path directory) {
-    List<String> jvmOptions = List.of("-XX:ActiveProcessorCount=4");
+    List<String> jvmOptions = List.of(("-XX:ActiveProcessorCount=4 " + JVM_OPTIONS).split(" "));
     for (String codec : CODECS.split(",", -1)) {
       List<String> arguments = List.of("--compression", codec);
       try (var opened =

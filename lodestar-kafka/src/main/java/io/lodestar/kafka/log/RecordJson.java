@@ -1,56 +1,45 @@
 package io.lodestar.kafka.log;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
+import static io.lodestar.kafka.log.CellJson.encodeText;
+
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeType;
-import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.kafka.table.TopicName;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a change's key, followed by its value, into a reused buffer. */
+/**
+ * Writes a change's key, followed by its value, into a reused buffer. The names of tables and
+ * columns are ASCII identifiers, so they need no escapes.
+ */
 final class RecordJson {
   private static final int MAX_RETAINED_BYTES = 64 << 10;
-  private static final SerializedString BEFORE = new SerializedString("before");
-  private static final SerializedString AFTER = new SerializedString("after");
-  private static final SerializedString SOURCE = new SerializedString("source");
-  private static final SerializedString TABLE = new SerializedString("table");
-  private static final SerializedString OPERATION = new SerializedString("op");
-  private static final SerializedString MILLIS = new SerializedString("ts_ms");
-  private static final SerializedString MICROS = new SerializedString("ts_us");
+  private static final byte[] BEFORE = encodeText("{\"before\":");
+  private static final byte[] AFTER = encodeText(",\"after\":");
+  private static final byte[] INSERT = encodeText("},\"op\":\"c\",\"ts_ms\":");
+  private static final byte[] UPDATE = encodeText("},\"op\":\"u\",\"ts_ms\":");
+  private static final byte[] DELETE = encodeText("},\"op\":\"d\",\"ts_ms\":");
+  private static final byte[] MICROS = encodeText(",\"ts_us\":");
+
+  /** {@code prefix} has all that precedes the value: a brace or comma, the name and a colon. */
+  private record Field(int column, DataType type, byte[] prefix) {}
 
   private final boolean hasEnvelopes;
-  private final SerializedString tableName;
+  private final byte[] sourcePrefix;
   private final ByteWriter output = new ByteWriter();
-  private final JsonGenerator generator;
+  private final CellJson cells = new CellJson(output);
   private @Nullable Schema schema;
-  private SerializedString[] columnNames = {};
-  private int[] columns = {};
+  private Field[] keyFields = {};
+  private Field[] rowFields = {};
   private int keyLength;
 
   RecordJson(TopicName topic) {
     hasEnvelopes = topic.hasEnvelopes();
-    tableName = new SerializedString(topic.table());
-    generator =
-        JsonValues.newGenerator(
-            new OutputStream() {
-              @Override
-              public void write(int value) {
-                output.writeByte(value);
-              }
-
-              @Override
-              public void write(byte[] source, int offset, int length) {
-                output.writeBytes(source, offset, length);
-              }
-            });
+    sourcePrefix = encodeText(",\"source\":{\"table\":\"" + topic.table() + "\",\"ts_ms\":");
   }
 
   byte[] getArray() {
@@ -71,18 +60,12 @@ final class RecordJson {
     boolean isDelete = change.getType() == ChangeType.DELETE;
     RowReader row = isDelete ? change.getBefore() : change.getAfter();
     updateSchema(row.getSchema());
-    try {
-      writeKey(row);
-      generator.flush();
-      keyLength = output.getLength();
-      if (hasEnvelopes) {
-        writeEnvelope(change);
-      } else if (!isDelete) {
-        writeRow(row);
-      }
-      generator.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    writeFields(row, keyFields);
+    keyLength = output.getLength();
+    if (hasEnvelopes) {
+      writeEnvelope(change);
+    } else if (!isDelete) {
+      writeFields(row, rowFields);
     }
   }
 
@@ -90,76 +73,54 @@ final class RecordJson {
   private void updateSchema(Schema current) {
     if (current != schema) {
       schema = current;
-      columns = current.getColumnIndexes();
-      columnNames =
-          IntStream.range(0, current.getColumnCount())
-              .mapToObj(column -> new SerializedString(current.getColumn(column).name()))
-              .toArray(SerializedString[]::new);
+      keyFields =
+          createFields(
+              current,
+              IntStream.range(0, current.getKeyColumnCount()).map(current::getKeyColumn).toArray());
+      rowFields = createFields(current, current.getColumnIndexes());
     }
   }
 
-  private void writeEnvelope(ChangeCursor change) throws IOException {
+  private static Field[] createFields(Schema schema, int[] columns) {
+    var fields = new Field[columns.length];
+    for (int index = 0; index < columns.length; index++) {
+      String prefix =
+          (index == 0 ? "{\"" : ",\"") + schema.getColumn(columns[index]).name() + "\":";
+      fields[index] = new Field(columns[index], schema.getType(columns[index]), encodeText(prefix));
+    }
+    return fields;
+  }
+
+  private void writeEnvelope(ChangeCursor change) {
     ChangeType type = change.getType();
     long timestampMillis = change.getTimestampMicros() / 1000;
-    generator.writeStartObject();
-    generator.writeFieldName(BEFORE);
-    writeRow(type == ChangeType.INSERT ? null : change.getBefore());
-    generator.writeFieldName(AFTER);
-    writeRow(type == ChangeType.DELETE ? null : change.getAfter());
-    generator.writeFieldName(SOURCE);
-    generator.writeStartObject();
-    generator.writeFieldName(TABLE);
-    generator.writeString(tableName);
-    generator.writeFieldName(MILLIS);
-    generator.writeNumber(timestampMillis);
-    generator.writeEndObject();
-    generator.writeFieldName(OPERATION);
-    generator.writeString(
+    output.writeBytes(BEFORE);
+    writeFields(type == ChangeType.INSERT ? null : change.getBefore(), rowFields);
+    output.writeBytes(AFTER);
+    writeFields(type == ChangeType.DELETE ? null : change.getAfter(), rowFields);
+    output.writeBytes(sourcePrefix);
+    cells.writeNumber(timestampMillis);
+    output.writeBytes(
         switch (type) {
-          case INSERT -> "c";
-          case UPDATE -> "u";
-          case DELETE -> "d";
+          case INSERT -> INSERT;
+          case UPDATE -> UPDATE;
+          case DELETE -> DELETE;
         });
-    generator.writeFieldName(MILLIS);
-    generator.writeNumber(timestampMillis);
-    generator.writeFieldName(MICROS);
-    generator.writeNumber(change.getTimestampMicros());
-    generator.writeEndObject();
+    cells.writeNumber(timestampMillis);
+    output.writeBytes(MICROS);
+    cells.writeNumber(change.getTimestampMicros());
+    output.writeByte('}');
   }
 
-  private void writeKey(RowReader row) throws IOException {
-    generator.writeStartObject();
-    for (int slot = 0; slot < row.getSchema().getKeyColumnCount(); slot++) {
-      writeField(row, row.getSchema().getKeyColumn(slot));
-    }
-    generator.writeEndObject();
-  }
-
-  private void writeRow(@Nullable RowReader row) throws IOException {
+  private void writeFields(@Nullable RowReader row, Field[] fields) {
     if (row == null) {
-      generator.writeNull();
+      output.writeBytes(CellJson.NULL);
       return;
     }
-    generator.writeStartObject();
-    for (int column : columns) {
-      writeField(row, column);
+    for (Field field : fields) {
+      output.writeBytes(field.prefix());
+      cells.writeCell(row, field.column(), field.type());
     }
-    generator.writeEndObject();
-  }
-
-  private void writeField(RowReader row, int column) throws IOException {
-    generator.writeFieldName(columnNames[column]);
-    if (row.isNull(column)) {
-      generator.writeNull();
-      return;
-    }
-    switch (row.getSchema().getType(column).kind()) {
-      case INT -> generator.writeNumber(row.getInt(column));
-      case BIGINT -> generator.writeNumber(row.getLong(column));
-      case STRING ->
-          generator.writeUTF8String(
-              row.getArray(column), row.getContentOffset(column), row.getContentLength(column));
-      default -> JsonValues.write(generator, row.getObject(column));
-    }
+    output.writeByte('}');
   }
 }
