@@ -199,7 +199,11 @@ final class BucketLeader implements Proposer.RequestBatchListener {
 
   /** See {@link StateMachine#prepareEntry}. */
   int prepareEntry() {
-    return queue.prefetchWrites(MAX_ENTRY_WRITE_COUNT, evaluator, sessions);
+    int count = queue.prefetchWrites(MAX_ENTRY_WRITE_COUNT, evaluator, sessions);
+    if (adapter != null && !rows.isClosed()) {
+      count += adapter.getTransactions().visitQueuedParts(write -> workspace.prefetcher.prefetchPart(evaluator.getSchema(), write, rows.getIndex()));
+    }
+    return count;
   }
 
   /** See {@link StateMachine#sealEntry}. */

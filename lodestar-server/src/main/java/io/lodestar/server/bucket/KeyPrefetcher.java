@@ -35,6 +35,18 @@ final class KeyPrefetcher {
     return count;
   }
 
+  /** Prefetches the first key of a transaction's part, which usually has no other. */
+  void prefetchPart(Schema schema, byte[] write, BucketIndex index) {
+    operation.wrap(write, 0, write.length);
+    try {
+      operation.skip(1);
+      operation.readVarInt();
+      prefetchKey(schema, index);
+    } catch (MalformedDataException e) {
+      // Evaluation vetoes the part.
+    }
+  }
+
   void releaseInput() {
     operation.clear();
   }

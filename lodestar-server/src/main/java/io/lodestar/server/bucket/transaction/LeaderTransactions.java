@@ -112,6 +112,11 @@ public final class LeaderTransactions {
     return isEntryDue || participant.hasQueuedParts() || coordinator.hasUrgentRecord();
   }
 
+  /** Passes the operations of the next entry's parts to {@code visitor}, and returns their number. */
+  public int visitQueuedParts(Consumer<byte[]> visitor) {
+    return participant.visitQueuedParts(visitor);
+  }
+
   /** Precedes the writes of each entry. Returns whether another entry could follow at once. */
   public boolean fillEntry() {
     isEntryDue = false;

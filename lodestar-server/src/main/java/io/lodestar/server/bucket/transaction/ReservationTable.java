@@ -67,7 +67,11 @@ final class ReservationTable implements ChangeGate {
 
   private static final class ReservedRow {
     final RowKey key;
-    final Multiset<SharedIncrement> increments = LinkedHashMultiset.create(1);
+
+    /** The only pending increment, until a second one needs {@link #increments}. */
+    private @Nullable SharedIncrement soleIncrement;
+
+    private @Nullable Multiset<SharedIncrement> increments;
 
     /** Oldest first. */
     final List<Claim> claims = new ArrayList<>(0);
@@ -83,7 +87,31 @@ final class ReservationTable implements ChangeGate {
     }
 
     boolean isHeld() {
-      return lockCount > 0 || !increments.isEmpty();
+      return lockCount > 0 || soleIncrement != null || (increments != null && !increments.isEmpty());
+    }
+
+    Multiset<SharedIncrement> getIncrements() {
+      if (increments == null) {
+        increments = LinkedHashMultiset.create();
+        if (soleIncrement != null) {
+          increments.add(soleIncrement);
+          soleIncrement = null;
+        }
+      }
+      return increments;
+    }
+
+    void addIncrement(SharedIncrement increment) {
+      if (increments == null && soleIncrement == null) {
+        soleIncrement = increment;
+      } else {
+        getIncrements().add(increment);
+      }
+    }
+
+    void removeIncrement(SharedIncrement increment) {
+      checkState(soleIncrement != null || getIncrements().remove(increment), "the increment is not reserved");
+      soleIncrement = null;
     }
   }
 
@@ -152,7 +180,7 @@ final class ReservationTable implements ChangeGate {
         && increment != null
         && row.lockCount == 0
         && wrapSharedRow(key)
-        && new IncrementOutcomes(rowReader, row.increments).isCertainToFail(increment);
+        && new IncrementOutcomes(rowReader, row.getIncrements()).isCertainToFail(increment);
   }
 
   /**
@@ -186,7 +214,7 @@ final class ReservationTable implements ChangeGate {
       if (intent.increment() == null) {
         row.lockCount++;
       } else {
-        row.increments.add(intent.increment());
+        row.addIncrement(intent.increment());
       }
     }
     Claimant claimant = claimants.get(ownerId);
@@ -207,7 +235,7 @@ final class ReservationTable implements ChangeGate {
       if (intent.increment() == null) {
         row.lockCount--;
       } else {
-        checkState(row.increments.remove(intent.increment()), "the increment is not reserved");
+        row.removeIncrement(intent.increment());
       }
       row.progressNanos = nowNanos;
       if (row.waitingOwnerIds != null) {
@@ -221,7 +249,7 @@ final class ReservationTable implements ChangeGate {
   @Override
   public boolean admitChange(byte[] key, int keyOffset, int keyLength) {
     ReservedRow row = rows.isEmpty() ? null : rows.get(RowKey.copyOf(key, keyOffset, keyLength));
-    if (row == null || !row.isHeld() || (row.lockCount == 0 && isSafe(row.key, row.increments))) {
+    if (row == null || !row.isHeld() || (row.lockCount == 0 && isSafe(row.key, row.getIncrements()))) {
       return true;
     }
     blockingRow = row;
@@ -281,13 +309,13 @@ final class ReservationTable implements ChangeGate {
     }
     if (increment == null
         || row.lockCount > 0
-        || row.increments.elementSet().size() >= MAX_DISTINCT_INCREMENTS_PER_ROW) {
+        || row.getIncrements().elementSet().size() >= MAX_DISTINCT_INCREMENTS_PER_ROW) {
       return false;
     }
     additions.add(increment);
-    row.increments.addAll(additions);
-    boolean isSafe = isSafe(row.key, row.increments);
-    additions.forEach(row.increments::remove);
+    row.getIncrements().addAll(additions);
+    boolean isSafe = isSafe(row.key, row.getIncrements());
+    additions.forEach(row.getIncrements()::remove);
     return isSafe;
   }
 

@@ -1,5 +1,7 @@
 package io.lodestar.server.bucket.transaction;
 
+import java.util.function.Consumer;
+
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.NodeState;
@@ -71,6 +73,7 @@ final class TransactionParticipant {
   private final List<AttemptId> unloggedReleases = new ArrayList<>();
 
   private List<Runnable> entryTasks = new ArrayList<>();
+  private long nextSweepNanos;
   private long preparedBytes;
   private int entryPartCount;
   private boolean isDropped;
@@ -83,6 +86,7 @@ final class TransactionParticipant {
         new Evaluator.Target(scope.overlay(), new UnchangedRows(scope.rows()), scope.entry());
     resolutionTarget = new Evaluator.Target(scope.overlay(), scope.rows(), scope.entry());
     long nowNanos = scope.getNanoTime();
+    nextSweepNanos = nowNanos;
     scope.table().getPrepares().forEach((attempt, part) -> adoptPrepare(attempt, part, nowNanos));
     scope
         .table()
@@ -106,6 +110,20 @@ final class TransactionParticipant {
 
   boolean hasQueuedParts() {
     return !prepareQueue.isEmpty() || !commitQueue.isEmpty();
+  }
+
+  int visitQueuedParts(Consumer<byte[]> visitor) {
+    int count = 0;
+    for (ArrayDeque<Participation> queue : List.of(commitQueue, prepareQueue)) {
+      for (Participation participation : queue) {
+        if (count == MAX_ENTRY_PART_COUNT) {
+          return count;
+        }
+        visitor.accept(participation.write);
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Returns whether an entry should follow, if only to log a release or to let a wait end. */
@@ -193,6 +211,10 @@ final class TransactionParticipant {
 
   /** Asks the coordinators about the attempts that have waited long. */
   void sweep(long nowNanos) {
+    if (nowNanos - nextSweepNanos < 0) {
+      return;
+    }
+    nextSweepNanos = nowNanos + QUERY_INTERVAL_NANOS;
     List<Participation> orphans = new ArrayList<>(0);
     for (Participation participation : participations.values()) {
       boolean isPrepared = participation.phase == Phase.PREPARED;
