@@ -58,6 +58,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Idempotency keys across a new epoch](idempotency-keys.md)
 - [Idempotency keys that state their time](timed-idempotency-keys.md)
+- [Two-phase commit between buckets, and cuts](transactions.md)
 - [Transactions in the client, over HTTP and in the checks](transaction-interfaces.md)
 - [Returning the row of a write](returning.md)
 

@@ -201,7 +201,13 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   int prepareEntry() {
     int count = queue.prefetchWrites(MAX_ENTRY_WRITE_COUNT, evaluator, sessions);
     if (adapter != null && !rows.isClosed()) {
-      count += adapter.getTransactions().visitQueuedParts(write -> workspace.prefetcher.prefetchPart(evaluator.getSchema(), write, rows.getIndex()));
+      count +=
+          adapter
+              .getTransactions()
+              .visitQueuedParts(
+                  write ->
+                      workspace.prefetcher.prefetchPart(
+                          evaluator.getSchema(), write, rows.getIndex()));
     }
     return count;
   }

@@ -112,7 +112,9 @@ public final class LeaderTransactions {
     return isEntryDue || participant.hasQueuedParts() || coordinator.hasUrgentRecord();
   }
 
-  /** Passes the operations of the next entry's parts to {@code visitor}, and returns their number. */
+  /**
+   * Passes the operations of the next entry's parts to {@code visitor}, and returns their number.
+   */
   public int visitQueuedParts(Consumer<byte[]> visitor) {
     return participant.visitQueuedParts(visitor);
   }

@@ -87,7 +87,9 @@ final class ReservationTable implements ChangeGate {
     }
 
     boolean isHeld() {
-      return lockCount > 0 || soleIncrement != null || (increments != null && !increments.isEmpty());
+      return lockCount > 0
+          || soleIncrement != null
+          || (increments != null && !increments.isEmpty());
     }
 
     Multiset<SharedIncrement> getIncrements() {
@@ -110,7 +112,9 @@ final class ReservationTable implements ChangeGate {
     }
 
     void removeIncrement(SharedIncrement increment) {
-      checkState(soleIncrement != null || getIncrements().remove(increment), "the increment is not reserved");
+      checkState(
+          soleIncrement != null || getIncrements().remove(increment),
+          "the increment is not reserved");
       soleIncrement = null;
     }
   }
@@ -249,7 +253,9 @@ final class ReservationTable implements ChangeGate {
   @Override
   public boolean admitChange(byte[] key, int keyOffset, int keyLength) {
     ReservedRow row = rows.isEmpty() ? null : rows.get(RowKey.copyOf(key, keyOffset, keyLength));
-    if (row == null || !row.isHeld() || (row.lockCount == 0 && isSafe(row.key, row.getIncrements()))) {
+    if (row == null
+        || !row.isHeld()
+        || (row.lockCount == 0 && isSafe(row.key, row.getIncrements()))) {
       return true;
     }
     blockingRow = row;

@@ -1,7 +1,5 @@
 package io.lodestar.server.bucket.transaction;
 
-import java.util.function.Consumer;
-
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.NodeState;
@@ -30,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

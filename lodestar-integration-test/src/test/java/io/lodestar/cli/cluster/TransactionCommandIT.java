@@ -1,0 +1,73 @@
+package io.lodestar.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.cli.CliRun;
+import io.lodestar.client.Assignment;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.Transaction;
+import io.lodestar.client.Write;
+import io.lodestar.launcher.Polling;
+import io.lodestar.launcher.ProcessCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class TransactionCommandIT {
+  private static final int TRANSACTION_COUNT = 40;
+  private static final int ROW_COUNT = 50;
+
+  @Test
+  void listNamesTheBucketForWhichTransactionsWait(@TempDir Path directory) {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      Table table =
+          cluster.client.createTable(ClusterFixture.createSpec("stock", 3).withReplicaCount(1));
+      cluster.waitUntilHealthy();
+      int nodeId = cluster.getStatus().tables().getFirst().leaders().getFirst();
+      int survivorId = cluster.getStatus().tables().getFirst().leaders().getLast();
+      var transaction = new Transaction();
+      for (long id = 0; id < ROW_COUNT; id++) {
+        transaction.addWrite(
+            table, Write.update(Row.of("id", id), Assignment.addValue("generation", 1)));
+      }
+      assertThat(cluster.client.commitTransaction(transaction).isApplied()).isTrue();
+
+      cluster.processes.killNode(nodeId);
+      // The keys' times spread the transactions over the coordinators.
+      long nowMillis = System.currentTimeMillis();
+      var results =
+          IntStream.range(0, TRANSACTION_COUNT)
+              .mapToObj(
+                  index ->
+                      cluster.client.commitTransactionAsync(
+                          transaction, (nowMillis - index) + "/key"))
+              .toList();
+      Polling.waitUntil(
+          "the list names the bucket without a leader",
+          Duration.ofMinutes(1),
+          () ->
+              cluster
+                  .runCommand("transaction", "list")
+                  .getField("detail")
+                  .contains("waits for [stock/0]"));
+
+      CliRun list = cluster.runCommand("transaction", "list").expectExitCode(0);
+      assertThat(list.getField("state")).contains("undecided");
+      assertThat(cluster.readMetric(survivorId, "lodestar_transactions_pending")).isPositive();
+      cluster.processes.startNode(nodeId);
+      assertThat(results).allMatch(result -> result.join().isApplied());
+      assertThat(table.lookupRow(Row.of("id", 0L)).orElseThrow().row().getValue("generation"))
+          .isEqualTo(TRANSACTION_COUNT + 1);
+      cluster.waitUntilHealthy();
+      CliRun refused =
+          cluster.runCommand("transaction", "resolve", list.getField("id").getFirst(), "--abort");
+      assertThat(refused.exitCode()).isNotZero();
+      assertThat(refused.err()).contains("is neither in doubt nor incomplete");
+    }
+  }
+}
