@@ -67,6 +67,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The key index on disk](index.md)
 - [The slowest lookups of an index on disk](index-latency.md)
 - [The index's cost when all rows fit in memory](index-resident-buckets.md)
+- [An index far larger than memory](large-index.md)
+- [Compressed runs](index-compression.md)
 - [Copying and repairing indexes](index-transfer.md)
 - [Scans that skip tombstones](tombstones.md)
 - [One scheduler for the disk](disk-scheduler.md)

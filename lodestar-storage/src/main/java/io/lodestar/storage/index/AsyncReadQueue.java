@@ -24,7 +24,7 @@ final class AsyncReadQueue {
   private final WaitingReads waiting = new WaitingReads(ArrayDeque::new);
   private final ArrayDeque<ReadQueue.Request> decided = new ArrayDeque<>();
 
-  /** Opened for the first read that bypasses the page cache. */
+  /** Opened once the engine bypasses the page cache. */
   private @Nullable AsyncReader reader;
 
   private boolean isUnsupported;
@@ -49,14 +49,22 @@ final class AsyncReadQueue {
     this.loop = loop;
   }
 
-  /** Returns false, having done nothing, if asynchronous reads are unavailable. */
-  boolean trySubmitReads(List<ReadQueue.Request> requests) {
+  /**
+   * Returns whether reads can run on the loop now. The first success takes milliseconds, so the
+   * thread that opens the index calls it too.
+   */
+  boolean tryOpenReader() {
     if (isUnsupported || isClosed || !engine.usesDirectIo()) {
       return false;
     }
     reader = reader != null ? reader : AsyncReader.tryOpen(loop, this::advanceReads);
-    if (reader == null) {
-      isUnsupported = true;
+    isUnsupported = reader == null;
+    return !isUnsupported;
+  }
+
+  /** Returns false, having done nothing, if asynchronous reads are unavailable. */
+  boolean trySubmitReads(List<ReadQueue.Request> requests) {
+    if (!tryOpenReader()) {
       return false;
     }
     waiting.addAll(requests);

@@ -142,6 +142,8 @@ final class CachedShardIndex implements ShardIndex {
           .takeRecoveredStagingAreas()
           .forEach((groupId, area) -> getOrCreateBucket(groupId).setStagingArea(area));
     }
+    lookupReads.prepareReads();
+    writeReads.prepareReads();
     warmer = new CacheWarmer(cache, batch);
     warmsRecoveredBuckets = engine.getStatistics().rowBytes() <= 2 * memory.getCacheBytes();
   }

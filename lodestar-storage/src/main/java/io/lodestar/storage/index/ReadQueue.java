@@ -105,6 +105,11 @@ final class ReadQueue {
             request -> publishReads(List.of(request)));
   }
 
+  /** Call it after the engine's recovery, and before the loop uses this queue. Blocks. */
+  void prepareReads() {
+    boolean unused = asyncReads.tryOpenReader();
+  }
+
   long getSubmittedCount() {
     return submittedCount;
   }
