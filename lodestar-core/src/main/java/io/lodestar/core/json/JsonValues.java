@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.TypeCodec;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
@@ -121,13 +122,9 @@ public final class JsonValues {
       return null;
     } else if (token == JsonToken.VALUE_STRING) {
       String text = parser.getText();
-      boolean hasTextForm =
-          switch (kind) {
-            case BOOLEAN, INT, BIGINT, STRING -> false;
-            case FLOAT, DOUBLE -> text.equals("NaN") || text.endsWith("Infinity");
-            default -> true;
-          };
-      return hasTextForm ? Values.parse(column, text) : Values.convert(column, text);
+      return TypeCodec.of(column.type()).isTextForm(text)
+          ? Values.parse(column, text)
+          : Values.convert(column, text);
     } else if (token == JsonToken.VALUE_NUMBER_INT && !floating) {
       return Values.convert(column, parser.getNumberValue());
     } else if (token.isNumeric()) {

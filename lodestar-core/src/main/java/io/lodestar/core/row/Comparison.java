@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +98,8 @@ public record Comparison(int column, Operator operator, byte[] cell)
     if (value == null) {
       return new Comparison(column, operator, new byte[0]);
     }
-    Literal literal = Literal.of(schema.getType(column), value);
+    DataType type = schema.getType(column);
+    Literal literal = TypeCodec.of(type).locateLiteral(type, value);
     if (literal.order() == 0) {
       return ofColumnValue(schema, column, operator, literal.neighbor());
     }
@@ -114,7 +116,7 @@ public record Comparison(int column, Operator operator, byte[] cell)
               literal.neighbor());
       // No row equals the constant, and none is below the minimum.
       case EQUAL ->
-          ofColumnValue(schema, column, Operator.LESS, Literal.getMinValue(schema.getType(column)));
+          ofColumnValue(schema, column, Operator.LESS, TypeCodec.of(type).getMinValue(type));
       default -> new Comparison(column, Operator.IS_NOT_NULL, new byte[0]);
     };
   }

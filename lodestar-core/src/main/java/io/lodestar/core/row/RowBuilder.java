@@ -73,14 +73,7 @@ public final class RowBuilder {
   @CanIgnoreReturnValue
   public RowBuilder setLong(int column, long value) {
     DataType type = schema.getType(column);
-    boolean fits =
-        switch (type.kind()) {
-          case INT, DATE -> value == (int) value;
-          case BIGINT, TIMESTAMP -> true;
-          case DECIMAL -> schema.getWidth(column) == Long.BYTES && Cells.fitsPrecision(type, value);
-          default -> false;
-        };
-    if (!fits) {
+    if (!TypeCodec.of(type).holdsLong(type, value)) {
       throw new IllegalArgumentException(
           "column '" + getName(column) + "' has type " + type + " and cannot hold " + value);
     }
@@ -214,20 +207,8 @@ public final class RowBuilder {
     return this;
   }
 
-  /**
-   * Keys are compared as bytes: equal values must share an encoding, and distinct times must not.
-   */
   private Object normalizeKey(int column, Object value) {
-    return switch (schema.getType(column).kind()) {
-      // The addition turns -0.0 into 0.0.
-      case FLOAT, DOUBLE ->
-          ((Number) Values.convert(schema.getColumn(column), value)).doubleValue() + 0d;
-      case TIMESTAMP -> {
-        Values.checkTimestampPrecision(schema.getColumn(column), value);
-        yield value;
-      }
-      default -> value;
-    };
+    return TypeCodec.of(schema.getType(column)).normalizeKey(schema.getColumn(column), value);
   }
 
   private void checkNullable(int column) {

@@ -29,7 +29,7 @@ class WholeFloatTest {
 
   @Test
   void comparesWithTheValueThatItStores() {
-    Literal literal = Literal.of(BIGINT.type(), 0x1p60);
+    Literal literal = TypeCodec.of(BIGINT.type()).locateLiteral(BIGINT.type(), 0x1p60);
     assertThat(Values.convert(BIGINT, literal.neighbor())).isEqualTo(1L << 60);
     assertThat(literal.order()).isZero();
   }
