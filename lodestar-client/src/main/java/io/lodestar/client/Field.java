@@ -48,6 +48,11 @@ public class Field<T> {
     return new Field<>(new Column(name, DataType.STRING, true), String.class);
   }
 
+  /** The value is the text of a JSON document. */
+  public static Field<String> ofJson(String name) {
+    return new Field<>(new Column(name, DataType.JSON, true), String.class);
+  }
+
   public static Field<byte[]> ofBytes(String name) {
     return new Field<>(new Column(name, DataType.BYTES, true), byte[].class);
   }

@@ -154,7 +154,7 @@ public final class RowDataCodec {
     return switch (kinds[field]) {
       case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, BYTES -> value;
       case DECIMAL -> ((DecimalData) value).toBigDecimal();
-      case STRING -> value.toString();
+      case STRING, JSON -> value.toString();
       case UUID -> Values.parse(schema.getColumn(columns[field]), value.toString());
       case DATE -> LocalDate.ofEpochDay((Integer) value);
       case TIMESTAMP -> ((TimestampData) value).toInstant();
@@ -178,7 +178,7 @@ public final class RowDataCodec {
         var type = (DecimalType) types[field];
         yield DecimalData.fromBigDecimal((BigDecimal) value, type.getPrecision(), type.getScale());
       }
-      case STRING, UUID -> StringData.fromString(value.toString());
+      case STRING, JSON, UUID -> StringData.fromString(value.toString());
       case DATE -> Integer.valueOf((int) ((LocalDate) value).toEpochDay());
       case TIMESTAMP -> toTimestamp(field, Timestamps.toMicros((Instant) value));
     };

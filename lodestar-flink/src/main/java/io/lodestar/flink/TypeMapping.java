@@ -31,7 +31,7 @@ public final class TypeMapping {
           case FLOAT -> DataTypes.FLOAT();
           case DOUBLE -> DataTypes.DOUBLE();
           case DECIMAL -> DataTypes.DECIMAL(column.type().precision(), column.type().scale());
-          case STRING, UUID -> DataTypes.STRING();
+          case STRING, JSON, UUID -> DataTypes.STRING();
           case BYTES -> DataTypes.BYTES();
           case DATE -> DataTypes.DATE();
           case TIMESTAMP -> DataTypes.TIMESTAMP_LTZ(MICROSECOND_PRECISION);
@@ -73,7 +73,8 @@ public final class TypeMapping {
     DataType mapped = toColumn(column.name(), fieldType).type();
     checkDeclaration(
         mapped.equals(column.type())
-            || (mapped.equals(DataType.STRING) && column.type().equals(DataType.UUID)),
+            || (mapped.equals(DataType.STRING)
+                && (column.type().isText() || column.type().equals(DataType.UUID))),
         column,
         fieldType,
         "the table has " + column.type());
@@ -98,7 +99,7 @@ public final class TypeMapping {
       LogicalType type = field.getType();
       checkDeclaration(type.isNullable() || !column.nullable(), column, type, "it can be null");
       switch (column.type().kind()) {
-        case STRING, BYTES ->
+        case STRING, JSON, BYTES ->
             checkDeclaration(
                 isVariableLength(type) && LogicalTypeChecks.getLength(type) == Integer.MAX_VALUE,
                 column,

@@ -81,7 +81,7 @@ final class CsvFields {
     }
     if (options.apostrophes == Apostrophes.KEEP
         || !SpreadsheetFormulas.isEscaped(field)
-        || !column.type().equals(DataType.STRING)) {
+        || !column.type().isText()) {
       return field;
     }
     checkArgument(
@@ -162,6 +162,6 @@ final class CsvFields {
   }
 
   private static boolean canBeEmpty(Column column) {
-    return column.type().getWidth() == DataType.VARIABLE_WIDTH;
+    return column.type().equals(DataType.STRING) || column.type().equals(DataType.BYTES);
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
-import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
@@ -116,7 +115,7 @@ final class RepeatedHeaders {
   private boolean hasTypedValue(List<@Nullable String> fields) {
     Set<String> names = normalizeNames(header.names());
     return streamImportedFields()
-        .filter(index -> !schema.getColumn(columns[index]).type().equals(DataType.STRING))
+        .filter(index -> !schema.getColumn(columns[index]).type().isText())
         .mapToObj(index -> getField(fields, index))
         .anyMatch(
             field ->

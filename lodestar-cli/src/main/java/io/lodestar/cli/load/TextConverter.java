@@ -50,7 +50,7 @@ final class TextConverter {
    * null.
    */
   @Nullable Object convert(Column column, String field) {
-    if (column.type().equals(DataType.STRING)) {
+    if (column.type().isText()) {
       return field;
     }
     String text = CharMatcher.whitespace().trimFrom(field);

@@ -121,7 +121,7 @@ final class PlanExpressions {
               constant.path("type").path("type_info").path("scale").asInt());
       case FLOAT -> (float) value.asDouble();
       case DOUBLE -> value.asDouble();
-      case STRING -> value.asText();
+      case STRING, JSON -> value.asText();
       case BYTES ->
           BLOB_ESCAPE
               .matcher(value.asText())

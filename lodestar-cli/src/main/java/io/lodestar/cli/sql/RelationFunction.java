@@ -181,7 +181,7 @@ final class RelationFunction
       case DECIMAL -> DuckDBLogicalType.decimal(type.precision(), type.scale());
       case DATE -> DuckDBLogicalType.of(DuckDBColumnType.DATE);
       case TIMESTAMP -> DuckDBLogicalType.of(DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE);
-      case STRING, BYTES, UUID -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
+      case STRING, JSON, BYTES, UUID -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
     };
   }
 

@@ -137,8 +137,12 @@ public final class JsonValues {
     }
     throw new IllegalArgumentException(
         String.format(
-            "column '%s' has type %s and cannot hold a JSON %s",
-            column.name(), column.type(), token == JsonToken.START_ARRAY ? "array" : "object"));
+            kind == DataType.Kind.JSON
+                ? "column '%s' has type %s and takes a string with the text of the %s"
+                : "column '%s' has type %s and cannot hold a JSON %s",
+            column.name(),
+            column.type(),
+            token == JsonToken.START_ARRAY ? "array" : "object"));
   }
 
   private static void writeProjection(JsonGenerator generator, Projection projection)

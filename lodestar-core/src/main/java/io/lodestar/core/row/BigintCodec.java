@@ -9,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** {@code BIGINT}: eight bytes, little-endian. */
 final class BigintCodec extends FixedPointCodec {
 
-  BigintCodec() {
-    super(/* hasInvalidCells= */ false);
-  }
-
   @Override
   public boolean isTextForm(String text) {
     return false;

@@ -9,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** {@code BOOLEAN}: one byte, 0 or 1. */
 final class BooleanCodec extends TypeCodec {
 
-  BooleanCodec() {
-    super(/* hasInvalidCells= */ true);
-  }
-
   @Override
   public boolean isTextForm(String text) {
     return false;
@@ -39,8 +35,7 @@ final class BooleanCodec extends TypeCodec {
     output.writeBoolean((Boolean) value);
   }
 
-  @Override
-  boolean isValidContent(DataType type, byte[] array, int offset, int length) {
+  static boolean isValid(byte[] array, int offset) {
     return (array[offset] & ~1) == 0;
   }
 

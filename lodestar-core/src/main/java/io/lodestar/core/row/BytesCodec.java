@@ -9,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** {@code BYTES}, whose text form is base64. */
 final class BytesCodec extends SizedCodec {
 
-  BytesCodec() {
-    super(/* hasInvalidCells= */ false);
-  }
-
   @Override
   @Nullable Object convertValue(DataType type, Object value) {
     return value instanceof byte[] ? value : null;

@@ -33,8 +33,17 @@ public final class Cells {
     int width = type.getWidth();
     int length = width == DataType.VARIABLE_WIDTH ? input.readVarInt() : width;
     int offset = input.skip(length);
-    TypeCodec codec = TypeCodec.of(type);
-    if (codec.hasInvalidCells && !codec.isValidContent(type, input.getArray(), offset, length)) {
+    byte[] array = input.getArray();
+    // The server does this for each cell, and these calls inline where a virtual one would not.
+    boolean isValid =
+        switch (type.kind()) {
+          case INT, BIGINT, FLOAT, DOUBLE, BYTES, DATE, TIMESTAMP, UUID -> true;
+          case BOOLEAN -> BooleanCodec.isValid(array, offset);
+          case DECIMAL -> DecimalCodec.isValid(type, array, offset);
+          case STRING -> StringCodec.isUtf8(array, offset, length);
+          case JSON -> JsonCodec.isValid(array, offset, length);
+        };
+    if (!isValid) {
       throw new MalformedDataException("column '" + column.name() + "' holds an invalid " + type);
     }
   }

@@ -9,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** {@code DATE}: the days since the epoch in four bytes, little-endian. */
 final class DateCodec extends TypeCodec {
 
-  DateCodec() {
-    super(/* hasInvalidCells= */ false);
-  }
-
   @Override
   @Nullable Object convertValue(DataType type, Object value) {
     return value instanceof LocalDate date && holdsLong(type, date.toEpochDay()) ? value : null;

@@ -19,10 +19,6 @@ final class DecimalCodec extends FixedPointCodec {
           .limit(DataType.MAX_COMPACT_PRECISION + 1)
           .toArray();
 
-  DecimalCodec() {
-    super(/* hasInvalidCells= */ true);
-  }
-
   @Override
   @Nullable Object convertValue(DataType type, Object value) {
     if (!(value instanceof Number number)) {
@@ -50,6 +46,10 @@ final class DecimalCodec extends FixedPointCodec {
 
   @Override
   BigDecimal readCell(DataType type, byte[] array, int offset) {
+    return readDecimal(type, array, offset);
+  }
+
+  private static BigDecimal readDecimal(DataType type, byte[] array, int offset) {
     return isCompact(type)
         ? BigDecimal.valueOf(Bytes.getLong(array, offset), type.scale())
         : new BigDecimal(new BigInteger(array, offset, type.getWidth()), type.scale());
@@ -68,16 +68,17 @@ final class DecimalCodec extends FixedPointCodec {
 
   @Override
   boolean holdsLong(DataType type, long value) {
-    return isCompact(type)
-        && value < POWERS_OF_TEN[type.precision()]
-        && value > -POWERS_OF_TEN[type.precision()];
+    return isCompact(type) && fitsPrecision(type, value);
   }
 
-  @Override
-  boolean isValidContent(DataType type, byte[] array, int offset, int length) {
+  private static boolean fitsPrecision(DataType type, long value) {
+    return value < POWERS_OF_TEN[type.precision()] && value > -POWERS_OF_TEN[type.precision()];
+  }
+
+  static boolean isValid(DataType type, byte[] array, int offset) {
     return isCompact(type)
-        ? holdsLong(type, Bytes.getLong(array, offset))
-        : readCell(type, array, offset).precision() <= type.precision();
+        ? fitsPrecision(type, Bytes.getLong(array, offset))
+        : readDecimal(type, array, offset).precision() <= type.precision();
   }
 
   @Override

@@ -6,10 +6,6 @@ import java.math.BigDecimal;
 /** An integer or decimal type, which takes any number that it can hold exactly. */
 abstract class FixedPointCodec extends TypeCodec {
 
-  FixedPointCodec(boolean hasInvalidCells) {
-    super(hasInvalidCells);
-  }
-
   abstract BigDecimal getMaxValue(DataType type);
 
   @Override

@@ -8,10 +8,6 @@ import org.jspecify.annotations.Nullable;
 /** An IEEE 754 type. The two zeros are equal, and NaN is equal to itself and above every number. */
 abstract class FloatingPointCodec extends TypeCodec {
 
-  FloatingPointCodec() {
-    super(/* hasInvalidCells= */ false);
-  }
-
   /** Returns the nearest value of this type's class, which may be infinite. */
   abstract Number roundNumber(Number number);
 

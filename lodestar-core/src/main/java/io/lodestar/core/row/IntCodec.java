@@ -9,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** {@code INT}: four bytes, little-endian. */
 final class IntCodec extends FixedPointCodec {
 
-  IntCodec() {
-    super(/* hasInvalidCells= */ false);
-  }
-
   @Override
   public boolean isTextForm(String text) {
     return false;

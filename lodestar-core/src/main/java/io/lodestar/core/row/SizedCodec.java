@@ -6,10 +6,6 @@ import java.util.Arrays;
 /** A type whose cell is a varint length and that many bytes, which compare as unsigned. */
 abstract class SizedCodec extends TypeCodec {
 
-  SizedCodec(boolean hasInvalidCells) {
-    super(hasInvalidCells);
-  }
-
   @Override
   final int compareCells(
       DataType type, byte[] left, int leftOffset, byte[] right, int rightOffset) {

@@ -8,11 +8,7 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** {@code STRING}: UTF-8. */
-final class StringCodec extends SizedCodec {
-
-  StringCodec() {
-    super(/* hasInvalidCells= */ true);
-  }
+class StringCodec extends SizedCodec {
 
   @Override
   public boolean isTextForm(String text) {
@@ -43,8 +39,7 @@ final class StringCodec extends SizedCodec {
     output.writeString((String) value);
   }
 
-  @Override
-  boolean isValidContent(DataType type, byte[] array, int offset, int length) {
+  static boolean isUtf8(byte[] array, int offset, int length) {
     return isAscii(array, offset, length) || Utf8.isWellFormed(array, offset, length);
   }
 

@@ -13,10 +13,6 @@ final class TimestampCodec extends TypeCodec {
   private static final Instant MIN_VALUE = Timestamps.toInstant(Long.MIN_VALUE);
   private static final Instant MAX_VALUE = Timestamps.toInstant(Long.MAX_VALUE);
 
-  TimestampCodec() {
-    super(/* hasInvalidCells= */ false);
-  }
-
   @Override
   @Nullable Object convertValue(DataType type, Object value) {
     return value instanceof Instant instant

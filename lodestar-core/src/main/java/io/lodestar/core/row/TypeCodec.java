@@ -13,18 +13,17 @@ import org.jspecify.annotations.Nullable;
  * codec's kind.
  */
 public abstract class TypeCodec {
-  private static final TypeCodec[] CODECS_BY_KIND =
-      Arrays.stream(DataType.Kind.values()).map(TypeCodec::createCodec).toArray(TypeCodec[]::new);
-
-  /** A field, so that the validation of most cells makes no virtual call. */
-  final boolean hasInvalidCells;
-
-  TypeCodec(boolean hasInvalidCells) {
-    this.hasInvalidCells = hasInvalidCells;
+  /** If TypeCodec's own initializer created its subclasses, two threads could deadlock. */
+  private static final class Instances {
+    static final TypeCodec[] BY_KIND =
+        Arrays.stream(DataType.Kind.values()).map(TypeCodec::createCodec).toArray(TypeCodec[]::new);
   }
 
+  TypeCodec() {}
+
+  @SuppressWarnings("EnumOrdinal") // It runs for each cell.
   public static TypeCodec of(DataType type) {
-    return CODECS_BY_KIND[type.kind().ordinal()];
+    return Instances.BY_KIND[type.kind().ordinal()];
   }
 
   private static TypeCodec createCodec(DataType.Kind kind) {
@@ -40,6 +39,7 @@ public abstract class TypeCodec {
       case DATE -> new DateCodec();
       case TIMESTAMP -> new TimestampCodec();
       case UUID -> new UuidCodec();
+      case JSON -> new JsonCodec();
     };
   }
 
@@ -82,11 +82,6 @@ public abstract class TypeCodec {
   /** Returns whether {@code value}, in the width of the type, is a valid cell. */
   boolean holdsLong(DataType type, long value) {
     return false;
-  }
-
-  /** Checks a cell's content, without its length, if {@link #hasInvalidCells}. */
-  boolean isValidContent(DataType type, byte[] array, int offset, int length) {
-    return true;
   }
 
   abstract int compareCells(

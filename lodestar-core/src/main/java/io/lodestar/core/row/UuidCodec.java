@@ -16,10 +16,6 @@ final class UuidCodec extends TypeCodec {
   private static final Pattern SYNTAX =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
-  UuidCodec() {
-    super(/* hasInvalidCells= */ false);
-  }
-
   @Override
   @Nullable Object convertValue(DataType type, Object value) {
     return value instanceof UUID ? value : null;

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,17 +12,24 @@ import java.util.regex.Pattern;
 public record DataType(Kind kind, int precision, int scale) {
   /** The type without its parameters. */
   public enum Kind {
-    BOOLEAN,
-    INT,
-    BIGINT,
-    FLOAT,
-    DOUBLE,
-    DECIMAL,
-    STRING,
-    BYTES,
-    DATE,
-    TIMESTAMP,
-    UUID
+    BOOLEAN(1),
+    INT(4),
+    BIGINT(8),
+    FLOAT(4),
+    DOUBLE(8),
+    DECIMAL(8),
+    STRING(VARIABLE_WIDTH),
+    BYTES(VARIABLE_WIDTH),
+    DATE(4),
+    TIMESTAMP(8),
+    UUID(16),
+    JSON(VARIABLE_WIDTH);
+
+    private final int width;
+
+    Kind(int width) {
+      this.width = width;
+    }
   }
 
   public static final DataType BOOLEAN = of(Kind.BOOLEAN);
@@ -36,6 +42,7 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType DATE = of(Kind.DATE);
   public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
   public static final DataType UUID = of(Kind.UUID);
+  public static final DataType JSON = of(Kind.JSON);
 
   /** The result of {@link #getWidth} for strings and bytes. */
   public static final int VARIABLE_WIDTH = 0;
@@ -83,19 +90,17 @@ public record DataType(Kind kind, int precision, int scale) {
     throw new IllegalArgumentException(
         "unknown type '"
             + text.trim()
-            + "'; expected BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP or UUID");
+            + "'; expected BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP, UUID or JSON");
   }
 
   /** Returns the length of an encoded cell in bytes, or {@link #VARIABLE_WIDTH}. */
   public int getWidth() {
-    return switch (kind) {
-      case BOOLEAN -> 1;
-      case INT, FLOAT, DATE -> 4;
-      case BIGINT, DOUBLE, TIMESTAMP -> 8;
-      case DECIMAL -> precision <= MAX_COMPACT_PRECISION ? 8 : 16;
-      case UUID -> 16;
-      case STRING, BYTES -> VARIABLE_WIDTH;
-    };
+    return precision <= MAX_COMPACT_PRECISION ? kind.width : 2 * kind.width;
+  }
+
+  /** Returns whether the values are strings, which are stored as UTF-8. */
+  public boolean isText() {
+    return kind == Kind.STRING || kind == Kind.JSON;
   }
 
   /** Returns whether a column of this type can be incremented. */

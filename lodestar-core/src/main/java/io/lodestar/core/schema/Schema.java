@@ -132,6 +132,13 @@ public final class Schema {
     references = IntStream.range(0, indexedColumns.size()).toArray();
     widenings.forEach(widening -> references[widening.column()] = widening.index());
     keyColumns = editor.keyColumns;
+    for (int keyColumn : keyColumns) {
+      Column column = indexedColumns.get(keyColumn);
+      checkArgument(
+          !column.type().equals(DataType.JSON),
+          "key column '%s' cannot be JSON, because equal documents can differ in their text",
+          column.name());
+    }
     this.primaryKey =
         Arrays.stream(keyColumns).mapToObj(column -> getColumn(column).name()).toList();
     this.bucketKey = this.primaryKey.subList(0, bucketKey.size());

@@ -69,6 +69,7 @@ public final class RandomRows {
       }
       case DATE -> LocalDate.ofEpochDay(number >> 32);
       case TIMESTAMP -> Timestamps.toInstant(number >> 1);
+      case JSON -> "[" + random.nextInt() + "]";
       case UUID -> new UUID(random.nextLong(), random.nextLong());
     };
   }

@@ -6,6 +6,7 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,6 +91,7 @@ final class RandomData {
                   "2026-11-01T09:00:00Z",
                   "2026-11-01T09:00:00.000001Z",
                   "2026-11-01T09:00:00.001Z");
+          case JSON -> List.of("null", "{}");
           case UUID ->
               List.of(
                   "00000000-0000-0000-0000-000000000000",
@@ -98,8 +100,13 @@ final class RandomData {
         });
   }
 
+  /** JSON is omitted, because it cannot be a key and Flink treats it as a string. */
   private DataType drawType() {
-    DataType.Kind kind = drawElement(List.of(DataType.Kind.values()));
+    DataType.Kind kind =
+        drawElement(
+            Arrays.stream(DataType.Kind.values())
+                .filter(other -> other != DataType.Kind.JSON)
+                .toList());
     return kind == DataType.Kind.DECIMAL
         ? DataType.ofDecimal(drawElement(List.of(9, 18, 19, 30)), drawCount(2, 4))
         : DataType.parse(kind.name());

@@ -108,7 +108,7 @@ public enum TableKind {
       case FLOAT -> Types.FloatType.get();
       case DOUBLE -> Types.DoubleType.get();
       case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
-      case STRING -> Types.StringType.get();
+      case STRING, JSON -> Types.StringType.get();
       case BYTES -> Types.BinaryType.get();
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withZone();

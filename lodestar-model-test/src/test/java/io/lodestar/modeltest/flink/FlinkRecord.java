@@ -49,7 +49,7 @@ record FlinkRecord(RowKind kind, Map<String, Object> row) {
       case FLOAT -> row.getFloat(index);
       case DOUBLE -> row.getDouble(index);
       case DECIMAL -> row.getDecimal(index, column.precision(), column.scale()).toBigDecimal();
-      case STRING, UUID -> TextFormat.parseValue(column, row.getString(index).toString());
+      case STRING, JSON, UUID -> TextFormat.parseValue(column, row.getString(index).toString());
       case BYTES -> ByteString.copyOf(row.getBinary(index));
       case DATE -> LocalDate.ofEpochDay(row.getInt(index));
       case TIMESTAMP -> row.getTimestamp(index, 6).toInstant();

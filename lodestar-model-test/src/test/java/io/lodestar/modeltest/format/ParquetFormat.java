@@ -59,7 +59,7 @@ public final class ParquetFormat {
       case DOUBLE -> "double " + name;
       case DECIMAL ->
           "binary " + name + " (DECIMAL(" + column.precision() + "," + column.scale() + "))";
-      case STRING -> "binary " + name + " (STRING)";
+      case STRING, JSON -> "binary " + name + " (STRING)";
       case BYTES -> "binary " + name;
       case DATE -> "int32 " + name + " (DATE)";
       case TIMESTAMP -> "int64 " + name + " (TIMESTAMP(MICROS," + adjustedToUtc + "))";

@@ -39,7 +39,7 @@ public final class TextFormat {
       case FLOAT -> Float.valueOf(text);
       case DOUBLE -> Double.valueOf(text);
       case DECIMAL -> new BigDecimal(checkAscii(text));
-      case STRING -> text;
+      case STRING, JSON -> text;
       case BYTES -> ByteString.copyOf(Base64.getDecoder().decode(text));
       case DATE -> LocalDate.parse(text);
       case TIMESTAMP -> Instant.parse(text);

@@ -22,7 +22,10 @@ public final class SchemaGenerator {
     int keyLength = random.nextInt(1, 5);
     List<ModelColumn> columns = new ArrayList<>();
     while (columns.size() < keyLength) {
-      columns.add(drawColumn(random, columns, false));
+      ModelColumn column = drawColumn(random, columns, false);
+      if (column.kind() != ValueKind.JSON) {
+        columns.add(column);
+      }
     }
     List<ModelColumn> primaryKey = List.copyOf(columns);
     int valueCount =

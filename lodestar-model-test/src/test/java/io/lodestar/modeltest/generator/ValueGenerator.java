@@ -80,6 +80,18 @@ public final class ValueGenerator {
           "x".repeat(127),
           "x".repeat(128),
           "é".repeat(300));
+  private static final List<String> JSON_TEXTS =
+      List.of(
+          "null",
+          "true",
+          "\"\"",
+          "-1",
+          "-0.0E+400",
+          "{}",
+          " [1 ,\t2]\r\n",
+          "{\"b\":1,\"a\":2,\"a\":3}",
+          "\"\\u0000\\ud800 it's 😀\"");
+
   private static final List<String> HEX_STRINGS =
       List.of("", "00", "0000", "7f", "80", "ff", "fbff", "c328", "35e2cb", "ff".repeat(128));
 
@@ -138,6 +150,7 @@ public final class ValueGenerator {
       case DOUBLE -> number / 10d;
       case DECIMAL -> BigDecimal.valueOf(number, column.scale());
       case STRING -> "item" + number;
+      case JSON -> Integer.toString(number);
       case BYTES -> ByteString.copyOf(new byte[] {(byte) number});
       case DATE -> LocalDate.of(2027, 1, 1).plusDays(number);
       case TIMESTAMP ->
@@ -165,6 +178,7 @@ public final class ValueGenerator {
                       BigInteger.TEN.pow(column.precision() - 1),
                       BigInteger.TEN.pow(column.precision()).subtract(BigInteger.ONE))));
       case STRING -> pickOne(random, STRINGS);
+      case JSON -> pickOne(random, JSON_TEXTS);
       case BYTES -> new ByteString(pickOne(random, HEX_STRINGS));
       case DATE ->
           random.nextBoolean()
@@ -197,6 +211,7 @@ public final class ValueGenerator {
               new BigInteger(random.nextInt(1, 140), random)
                   .mod(BigInteger.TEN.pow(column.precision())));
       case STRING -> drawText(random);
+      case JSON -> "{\"n\": %s, \"s\": \"%s\"}".formatted(longValue, drawBytes(random, 6).hex());
       case BYTES -> drawBytes(random, random.nextInt(40));
       case DATE -> LocalDate.ofEpochDay(intValue);
       case TIMESTAMP -> ModelValues.toInstant(longValue);

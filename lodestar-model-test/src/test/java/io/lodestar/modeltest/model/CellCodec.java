@@ -27,7 +27,7 @@ public final class CellCodec {
       case FLOAT -> allocateBuffer(4).putInt(Float.floatToIntBits((Float) value)).array();
       case DOUBLE -> allocateBuffer(8).putLong(Double.doubleToLongBits((Double) value)).array();
       case DECIMAL -> encodeUnscaled(column, ((BigDecimal) value).unscaledValue());
-      case STRING -> prependLength(((String) value).getBytes(UTF_8));
+      case STRING, JSON -> prependLength(((String) value).getBytes(UTF_8));
       case BYTES -> prependLength(((ByteString) value).toArray());
       case DATE -> allocateBuffer(4).putInt((int) ((LocalDate) value).toEpochDay()).array();
       case TIMESTAMP ->
@@ -49,7 +49,7 @@ public final class CellCodec {
           column.precision() <= MAX_LONG_PRECISION
               ? BigDecimal.valueOf(buffer.getLong(), column.scale())
               : new BigDecimal(new BigInteger(content), column.scale());
-      case STRING -> new String(content, UTF_8);
+      case STRING, JSON -> new String(content, UTF_8);
       case BYTES -> ByteString.copyOf(content);
       case DATE -> LocalDate.ofEpochDay(buffer.getInt());
       case TIMESTAMP -> ModelValues.toInstant(buffer.getLong());

@@ -9,6 +9,7 @@ public enum ValueKind {
   DOUBLE,
   DECIMAL,
   STRING,
+  JSON,
   BYTES,
   DATE,
   TIMESTAMP,

@@ -36,7 +36,7 @@ public final class PhysicalTypes {
       element.setType_length(FIXED_LENGTH);
     }
     return switch (type.kind()) {
-      case STRING ->
+      case STRING, JSON ->
           element
               .setConverted_type(ConvertedType.UTF8)
               .setLogicalType(LogicalType.STRING(new StringType()));
@@ -74,7 +74,7 @@ public final class PhysicalTypes {
       case BIGINT, TIMESTAMP -> Type.INT64;
       case FLOAT -> Type.FLOAT;
       case DOUBLE -> Type.DOUBLE;
-      case STRING, BYTES -> Type.BYTE_ARRAY;
+      case STRING, JSON, BYTES -> Type.BYTE_ARRAY;
       case UUID -> Type.FIXED_LEN_BYTE_ARRAY;
       case DECIMAL ->
           type.getWidth() == FIXED_LENGTH

@@ -31,7 +31,7 @@ public final class CellValues {
       case FLOAT -> Float.valueOf(text);
       case DOUBLE -> Double.valueOf(text);
       case DECIMAL -> new BigDecimal(text).setScale(type.scale(), RoundingMode.UNNECESSARY);
-      case STRING -> text;
+      case STRING, JSON -> text;
       case BYTES -> Base64.getDecoder().decode(text);
       case DATE -> LocalDate.parse(text);
       case TIMESTAMP -> Instant.parse(text);

@@ -103,6 +103,7 @@ public final class DerivedColumns {
               BigInteger.valueOf(bits).pow(3).remainder(BigInteger.TEN.pow(type.precision())),
               type.scale());
       case STRING -> "é€a".repeat(random.nextInt(4)) + (bits % 2 == 0 ? "" : bits);
+      case JSON -> "[" + bits + "]";
       case BYTES -> BigInteger.valueOf(bits).toByteArray();
       case DATE -> LocalDate.ofEpochDay(bits % 700_000);
       case TIMESTAMP -> Timestamps.toInstant(bits >> 8);
