@@ -1,6 +1,7 @@
 package io.lodestar.cli.security;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +32,11 @@ import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.Ports;
 import io.lodestar.launcher.ProcessCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -45,6 +50,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,6 +77,7 @@ class SecureClusterIT {
             "issue analyst --grant read:* --token",
             "issue scraper --grant monitor:* --token",
             "issue writer --grant write:orders",
+            "issue guest --grant read:draft --token",
             "issue outsider --grant admin:scratch_*",
             "issue former --grant admin:* --token")) {
       CliRun.run("", append(("certs " + command).split(" ", -1), "--dir=" + certificates))
@@ -206,6 +213,34 @@ class SecureClusterIT {
     assertDenied(run("outsider", "", "table", "rename", "orders", "scratch_2"), "admin");
     assertDenied(run("outsider", "", "table", "rename", "scratch_1", "orders_2"), "admin");
     assertDenied(run("outsider", "", "node", "drain", "1"), "admin");
+  }
+
+  @Test
+  void streamsEndOnceTheirTableHasANameWithoutGrant() throws Exception {
+    try (Lodestar admin = connect("admin");
+        Lodestar guest = connect("guest")) {
+      Table table =
+          admin.createTable(TableSpec.of("draft", Schema.parse("id INT", "id")).withBucketCount(1));
+      table.upsertRow(Row.of("id", 1));
+      try (ChangeStream stream = guest.openTable("draft").openStream(StreamOptions.DEFAULT);
+          var lines =
+              new BufferedReader(
+                  new InputStreamReader(
+                      openHttpStream("guest", "/v1/tables/draft/changes?follow=true"), UTF_8))) {
+        assertThat(stream.nextChange(Duration.ofMinutes(1))).isNotNull();
+        assertThat(lines.lines().anyMatch(line -> line.contains("insert"))).isTrue();
+
+        admin.getAdmin().renameTable("draft", "secret");
+        table.upsertRow(Row.of("id", 2));
+
+        assertThatThrownBy(() -> stream.nextChange(Duration.ofMinutes(1)))
+            .hasMessageContaining("lacks the read permission");
+        assertThatThrownBy(() -> lines.lines().anyMatch(line -> line.contains("insert")))
+            .isInstanceOf(UncheckedIOException.class);
+      } finally {
+        admin.getAdmin().dropAndPurgeTable("secret");
+      }
+    }
   }
 
   @Test
@@ -472,6 +507,19 @@ class SecureClusterIT {
                 .expectExitCode(2)
                 .err())
         .contains("not the certificate of a node");
+  }
+
+  private static InputStream openHttpStream(String caller, String path) throws IOException {
+    Credentials credentials = loadCredentials(caller);
+    var connection =
+        (HttpsURLConnection)
+            URI.create("https://" + cluster.getNode(1).getHttpAddress() + path)
+                .toURL()
+                .openConnection();
+    connection.setSSLSocketFactory(
+        TlsContexts.createClientContext(credentials).context().getSocketFactory());
+    connection.setRequestProperty("Authorization", "Bearer " + credentials.token());
+    return connection.getInputStream();
   }
 
   private static String sendHttp(String caller, String path, String body) {

@@ -11,11 +11,14 @@ import io.lodestar.client.internal.query.ChangeQuery;
 import io.lodestar.client.internal.query.PositionThrottle;
 import io.lodestar.client.internal.query.ResultSink;
 import io.lodestar.client.internal.query.ScanQuery;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.json.JsonLinesWriter;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.memory.MemoryPool;
+import io.lodestar.core.security.Permission;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpException;
 import java.io.IOException;
@@ -42,6 +45,7 @@ final class QueryRoutes {
 
   private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofSeconds(20);
 
+  private final Supplier<ClusterMetadata> metadata;
   private final ReaderRoutes readers;
   private final Duration maxStreamDuration;
   private final BudgetedScans scans;
@@ -51,7 +55,12 @@ final class QueryRoutes {
   private final Semaphore freeQueries;
 
   QueryRoutes(
-      long heapBytes, MemoryBudget memory, ReaderRoutes readers, Duration maxStreamDuration) {
+      long heapBytes,
+      MemoryBudget memory,
+      Supplier<ClusterMetadata> metadata,
+      ReaderRoutes readers,
+      Duration maxStreamDuration) {
+    this.metadata = metadata;
     this.readers = readers;
     this.maxStreamDuration = maxStreamDuration;
     streamQueues = memory.openSharedAccount(MemoryPool.HTTP_STREAMS, 2);
@@ -69,7 +78,7 @@ final class QueryRoutes {
             getColumns(call),
             call.getQueryParameter("where").orElse(null),
             getBuckets(call));
-    runQuery(call, null, sink -> query.run(table, sink, scans));
+    runQuery(call, table, null, sink -> query.run(table, sink, scans));
   }
 
   void readChanges(HttpCall call, Table table) {
@@ -98,6 +107,7 @@ final class QueryRoutes {
     }
     runQuery(
         call,
+        table,
         query.follow() ? maxStreamDuration : null,
         sink -> {
           streamQueues.acquire(STREAM_QUEUE_BYTES);
@@ -109,13 +119,14 @@ final class QueryRoutes {
         });
   }
 
-  private void runQuery(HttpCall call, @Nullable Duration maxDuration, Consumer<ResultSink> query) {
+  private void runQuery(
+      HttpCall call, Table table, @Nullable Duration maxDuration, Consumer<ResultSink> query) {
     if (!freeQueries.tryAcquire()) {
       throw new HttpException(
           503, "the node is at its limit of " + maxQueryCount + " scans and streams");
     }
     try {
-      var sink = new ResponseSink(call, maxDuration);
+      var sink = new ResponseSink(call, table.getInfo().id(), maxDuration);
       query.accept(sink);
       sink.finish();
     } finally {
@@ -143,15 +154,19 @@ final class QueryRoutes {
     return buckets;
   }
 
-  private static final class ResponseSink implements ResultSink {
+  private final class ResponseSink implements ResultSink {
     private final HttpCall call;
+    private final int tableId;
+    private long checkedVersion;
     private @Nullable JsonLinesWriter writer;
     private final PositionThrottle positions = new PositionThrottle();
 
     private final @Nullable Duration maxDuration;
     private final long startNanos = System.nanoTime();
 
-    ResponseSink(HttpCall call, @Nullable Duration maxDuration) {
+    ResponseSink(HttpCall call, int tableId, @Nullable Duration maxDuration) {
+      this.tableId = tableId;
+
       this.call = call;
       this.maxDuration = maxDuration;
     }
@@ -167,6 +182,7 @@ final class QueryRoutes {
 
     @Override
     public void accept(@Nullable Object[] values) {
+      checkPermission();
       try {
         requireNonNull(writer).writeFields(values);
       } catch (IOException e) {
@@ -184,6 +200,18 @@ final class QueryRoutes {
         // A final chunk would tell the client that it has every change.
         throw new UncheckedIOException(
             new IOException("the stream has run for http.stream-duration=" + maxDuration));
+      }
+    }
+
+    /** The gateway reads with the node's permissions, and grants belong to the table's name. */
+    private void checkPermission() {
+      ClusterMetadata current = metadata.get();
+      if (current.version() != checkedVersion) {
+        checkedVersion = current.version();
+        TableMetadata table = current.findTable(tableId);
+        if (table != null) {
+          call.checkPermission(Permission.READ, table.info().name());
+        }
       }
     }
 

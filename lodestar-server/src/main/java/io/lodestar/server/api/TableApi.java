@@ -59,7 +59,11 @@ public final class TableApi {
     readers = new ReaderRoutes(node, exchanges);
     queries =
         new QueryRoutes(
-            heapBytes, node.memory(), readers, node.config().get(Settings.HTTP_STREAM_DURATION));
+            heapBytes,
+            node.memory(),
+            () -> node.metadata().get(),
+            readers,
+            node.config().get(Settings.HTTP_STREAM_DURATION));
     this.client = client;
     tables = new TableCache(() -> node.metadata().get(), client);
     lowPriorityTables = new TableCache(() -> node.metadata().get(), lowPriorityClient);

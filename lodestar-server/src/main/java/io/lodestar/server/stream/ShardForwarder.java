@@ -31,7 +31,7 @@ final class ShardForwarder implements ChangelogListener {
   /** What a catch-up read found: batches, or else the event that removes the bucket. */
   record ReadResult(List<ChangeBatch> batches, EventType eventType, long eventValue) {}
 
-  private record Watch(BucketFeed feed, Epoch epoch, boolean isFollower) {}
+  private record Watch(BucketFeed feed, String tableName, Epoch epoch, boolean isFollower) {}
 
   private static final long FOLLOWER_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -80,13 +80,15 @@ final class ShardForwarder implements ChangelogListener {
     if (watch == null) {
       return;
     }
-    if (watch.epoch().equals(changelog.getEpoch())) {
+    if (watch.epoch().equals(changelog.getEpoch())
+        && watch.tableName().equals(changelog.getTable().name())) {
       endpoint
           .getPublisher()
           .getInbox()
           .addBatch(watch.feed(), changelog.getTable().schema(), changelog.getTerms(), batch);
     } else {
-      // The readers attach again, and so learn the new epoch before any of its changes.
+      // The readers attach again. They learn a new epoch before any of its changes, and their
+      // permission is checked for a new name.
       endWatch(changelog, EventType.NOT_LEADER);
     }
   }
@@ -127,7 +129,7 @@ final class ShardForwarder implements ChangelogListener {
       TermLog terms = changelog.getTerms();
       long endOffset = changelog.getEndOffset();
       boolean isFollower = !changelog.isLeader();
-      watches.put(feed.getGroupId(), new Watch(feed, epoch, isFollower));
+      watches.put(feed.getGroupId(), new Watch(feed, table.name(), epoch, isFollower));
       if (isFollower) {
         scheduleFollowerCheck();
       }
