@@ -1,15 +1,19 @@
 package io.lodestar.cli.transaction;
 
+import com.google.common.base.Stopwatch;
 import io.lodestar.client.Assignment;
+import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Guard;
 import io.lodestar.client.IdempotencyKeys;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Transaction;
 import io.lodestar.client.TransactionResult;
 import io.lodestar.client.Write;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +31,11 @@ record FlashSale(String name, long startMillis) {
   static final int BASKET_COUNT = 1000;
   static final int SKU_COUNT = 100;
   static final int SCARCE_SKU = 0;
+  static final String TIMED_OUT = "timed out";
   private static final int SKUS_PER_BASKET = 15;
+
+  /** The default request timeout, less its reserve. */
+  private static final Duration MIN_TIME_TO_FAILURE = Duration.ofSeconds(28);
 
   /**
    * Arguments: the servers and the components. Submits all baskets at once, after a line of input.
@@ -38,16 +46,28 @@ record FlashSale(String name, long startMillis) {
       List<Transaction> transactions = sale.createTransactions(client);
       System.out.println("ready");
       System.in.read();
+      var stopwatch = Stopwatch.createStarted();
       List<CompletableFuture<?>> results = new ArrayList<>();
       for (Transaction transaction : transactions) {
         int basket = results.size();
         results.add(
             sale.commitBasket(client, transaction, basket)
-                .handle((result, failure) -> failure == null ? result : "failed: " + failure)
+                .handle(
+                    (result, failure) ->
+                        failure == null ? result : describeFailure(failure, stopwatch.elapsed()))
                 .thenAccept(result -> System.out.println(basket + " " + result)));
       }
       results.forEach(CompletableFuture::join);
     }
+  }
+
+  /** No fault of the test justifies another failure, or one before the timeout's reserve. */
+  private static String describeFailure(Throwable failure, Duration elapsed) {
+    return failure instanceof LodestarException known
+            && List.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN).contains(known.getCode())
+            && elapsed.compareTo(MIN_TIME_TO_FAILURE) >= 0
+        ? TIMED_OUT
+        : "failed after " + elapsed + ": " + failure;
   }
 
   String getInventoryName() {

@@ -141,9 +141,7 @@ class FlashSaleFaultIT {
               (basket, result) ->
                   assertThat(result)
                       .as("the first client's result of basket %d", basket)
-                      .satisfiesAnyOf(
-                          _ -> assertThat(result).isEqualTo(results.get(basket).toString()),
-                          _ -> assertThat(result).containsAnyOf("timeout", "timed out")));
+                      .isIn(results.get(basket).toString(), FlashSale.TIMED_OUT));
     } finally {
       cluster.getProxies().healPartitions();
     }
