@@ -3,6 +3,7 @@ package io.lodestar.cli.data;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import io.lodestar.cli.ClientOptions;
+import io.lodestar.cli.CommandException;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
@@ -14,6 +15,7 @@ import io.lodestar.core.units.Units;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,14 +27,21 @@ import picocli.CommandLine.Parameters;
     name = "transaction",
     description = "Lists unfinished transactions, and ends those that a declared loss has left.")
 public final class TransactionCommand {
+  /** The operator's own decision on one transaction. */
+  static final class ForcedOutcome {
+    @Parameters(paramLabel = "ID", description = "As 'transaction list' prints it.")
+    String id = "";
+
+    @ArgGroup(multiplicity = "1")
+    Verdict verdict = new Verdict();
+  }
+
   /** Exactly one of the two is set. */
   static final class Verdict {
-    @Option(names = "--commit", description = "Applies the parts that are in doubt.")
+    @Option(names = "--commit", description = "Applies its parts that are in doubt.")
     boolean isCommit;
 
-    @Option(
-        names = "--abort",
-        description = "Discards them. It is refused if a bucket has applied its part.")
+    @Option(names = "--abort", description = "Discards them.")
     boolean isAbort;
   }
 
@@ -71,17 +80,34 @@ public final class TransactionCommand {
 
   @Command(
       name = "resolve",
-      description = "Ends a transaction that is in doubt or incomplete, and frees its rows.")
-  int resolveTransaction(
-      @Parameters(paramLabel = "ID", description = "As 'transaction list' prints it.") String id,
-      @ArgGroup(multiplicity = "1") Verdict verdict,
+      description =
+          "Ends the transactions in doubt whose parts prove their outcome, or the one with the ID.")
+  int resolveTransactions(
+      @ArgGroup(exclusive = false) @Nullable ForcedOutcome forced,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOptions output) {
+    List<String> remainingIds = List.of();
     try (Lodestar client = clientOptions.connect()) {
       ClientContext context = getContext(client);
-      context.await(() -> new TransactionAdmin(context).resolveTransaction(id, verdict.isCommit));
+      var admin = new TransactionAdmin(context);
+      if (forced == null) {
+        remainingIds = context.awaitMutation(admin::resolveTransactions);
+      } else {
+        context.awaitMutation(() -> admin.resolveTransaction(forced.id, forced.verdict.isCommit));
+      }
     }
-    output.getStreams().err().println("Resolved transaction " + id + ".");
+    if (!remainingIds.isEmpty()) {
+      throw new CommandException(
+          "a part of these transactions is missing, so each needs --commit or --abort: "
+              + remainingIds);
+    }
+    output
+        .getStreams()
+        .err()
+        .println(
+            forced == null
+                ? "No transaction is in doubt."
+                : "Resolved transaction " + forced.id + ".");
     return ExitCodes.SUCCESS;
   }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** The calls by which an operator sees and ends unfinished transactions. Each shard serves them. */
 public final class TransactionRpcs {
+  public static final int MAX_ID_COUNT = 200;
+
   /** Lists, for the buckets that the shard leads, those that are old or need an operator. */
   public static final RpcMethod<ListTransactions, TransactionList> LIST_TRANSACTIONS =
       RpcMethod.of(
@@ -16,9 +18,9 @@ public final class TransactionRpcs {
           Permission.ADMIN);
 
   /** Has no effect on an attempt that can still end by itself. It does not wait for a commit. */
-  public static final RpcMethod<ResolveTransaction, Empty> RESOLVE_TRANSACTION =
+  public static final RpcMethod<ResolveTransactions, Empty> RESOLVE_TRANSACTIONS =
       RpcMethod.of(
-          "admin.resolveTransaction", ResolveTransaction.class, Empty.class, Permission.ADMIN);
+          "admin.resolveTransactions", ResolveTransactions.class, Empty.class, Permission.ADMIN);
 
   /** What a transaction is doing in one bucket. */
   public enum State {
@@ -41,16 +43,32 @@ public final class TransactionRpcs {
    *
    * @param ageMillis 0 if it is unknown
    * @param detail the rows that it holds, the buckets for which it waits, or its offset
+   * @param voteHash identifies the part's prepare
+   * @param voteDigest the sum of the hashes of all prepares that the decision names, or 0 if
+   *     unknown
    */
   public record PendingTransaction(
-      String id, State state, String table, int bucket, long ageMillis, String detail) {}
+      String id,
+      State state,
+      String table,
+      int bucket,
+      long ageMillis,
+      String detail,
+      long voteHash,
+      long voteDigest) {}
 
-  public record ListTransactions(long minAgeMillis) {}
+  /**
+   * Unless {@code ids} is empty, it selects all parts of those transactions, whatever their age.
+   */
+  public record ListTransactions(long minAgeMillis, List<String> ids) {}
 
-  public record TransactionList(List<PendingTransaction> transactions) {}
+  /** {@code groupIds} are the buckets that the shard leads. */
+  public record TransactionList(List<PendingTransaction> transactions, List<Long> groupIds) {}
 
-  /** Commits or aborts a part in doubt, and forgets one that is applied or incomplete. */
-  public record ResolveTransaction(String id, boolean isCommit) {}
+  /**
+   * Either applies the parts in doubt, or discards them and forgets applied and incomplete ones.
+   */
+  public record ResolveTransactions(List<String> ids, boolean isCommit) {}
 
   private TransactionRpcs() {}
 }

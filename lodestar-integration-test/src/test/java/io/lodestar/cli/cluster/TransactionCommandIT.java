@@ -3,6 +3,7 @@ package io.lodestar.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.cli.CliRun;
+import io.lodestar.cli.ExitCodes;
 import io.lodestar.client.Assignment;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -68,6 +69,10 @@ class TransactionCommandIT {
           cluster.runCommand("transaction", "resolve", list.getField("id").getFirst(), "--abort");
       assertThat(refused.exitCode()).isNotZero();
       assertThat(refused.err()).contains("is neither in doubt nor incomplete");
+      assertThat(cluster.runCommand("transaction", "resolve").expectExitCode(0).err())
+          .contains("No transaction is in doubt");
+      assertThat(cluster.runCommand("transaction", "resolve", "--abort").exitCode())
+          .isEqualTo(ExitCodes.INVALID_INPUT);
     }
   }
 }

@@ -1,14 +1,22 @@
 package io.lodestar.server.transaction;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.admin.TransactionRpcs;
 import io.lodestar.core.admin.TransactionRpcs.ListTransactions;
-import io.lodestar.core.admin.TransactionRpcs.ResolveTransaction;
+import io.lodestar.core.admin.TransactionRpcs.ResolveTransactions;
 import io.lodestar.core.admin.TransactionRpcs.TransactionList;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.transaction.AttemptId;
 import io.lodestar.server.bucket.transaction.LeaderTransactions;
+import io.lodestar.server.bucket.transaction.TransactionInspector;
 import io.lodestar.server.bucket.transaction.TransactionSummary;
 import io.lodestar.server.shard.Shard;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Serves {@link TransactionRpcs} on a shard's loop. */
@@ -31,8 +39,8 @@ public final class TransactionAdminService {
     shard
         .getRpcServer()
         .registerImmediate(
-            TransactionRpcs.RESOLVE_TRANSACTION,
-            (request, _) -> service.resolveTransaction(request));
+            TransactionRpcs.RESOLVE_TRANSACTIONS,
+            (request, _) -> service.resolveTransactions(request));
   }
 
   /** Sums up the buckets that {@code shard} leads. Runs on its loop. */
@@ -48,17 +56,32 @@ public final class TransactionAdminService {
   }
 
   private TransactionList listTransactions(ListTransactions request) {
+    Set<AttemptId> attempts = parseIds(request.ids());
+    Stream<TransactionInspector> inspectors =
+        streamLeaders(shard).map(LeaderTransactions::getInspector);
     return new TransactionList(
-        streamLeaders(shard)
-            .flatMap(
-                leader -> leader.getInspector().listTransactions(request.minAgeMillis()).stream())
-            .limit(MAX_LISTED_COUNT)
-            .toList());
+        attempts.isEmpty()
+            ? inspectors
+                .flatMap(inspector -> inspector.listTransactions(request.minAgeMillis()).stream())
+                .limit(MAX_LISTED_COUNT)
+                .toList()
+            : inspectors.flatMap(inspector -> inspector.listAttempts(attempts).stream()).toList(),
+        shard.getBuckets().stream().filter(Bucket::isLeader).map(Bucket::getGroupId).toList());
   }
 
-  private Empty resolveTransaction(ResolveTransaction request) {
-    AttemptId attempt = AttemptId.parse(String.valueOf(request.id()));
-    streamLeaders(shard).forEach(leader -> leader.forceOutcome(attempt, request.isCommit()));
+  private Empty resolveTransactions(ResolveTransactions request) {
+    for (AttemptId attempt : parseIds(request.ids())) {
+      streamLeaders(shard).forEach(leader -> leader.forceOutcome(attempt, request.isCommit()));
+    }
     return Empty.INSTANCE;
+  }
+
+  private static Set<AttemptId> parseIds(List<String> ids) {
+    checkArgument(
+        ids.size() <= TransactionRpcs.MAX_ID_COUNT,
+        "%s ids exceed the limit of %s",
+        ids.size(),
+        TransactionRpcs.MAX_ID_COUNT);
+    return ids.stream().map(AttemptId::parse).collect(Collectors.toCollection(LinkedHashSet::new));
   }
 }

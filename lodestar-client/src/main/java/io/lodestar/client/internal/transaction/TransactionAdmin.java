@@ -2,27 +2,33 @@ package io.lodestar.client.internal.transaction;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
-import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.admin.TableStatus;
 import io.lodestar.core.admin.TransactionRpcs;
 import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
 import io.lodestar.core.admin.TransactionRpcs.State;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Lists the unfinished transactions of a cluster, and ends those that a declared loss has left. */
 public final class TransactionAdmin {
@@ -36,81 +42,178 @@ public final class TransactionAdmin {
 
   /** Asks every shard of the live nodes. A bucket without a leader contributes nothing. */
   public CompletableFuture<List<PendingTransaction>> listTransactions(Duration minAge) {
-    return fetchStatus().thenCompose(status -> listTransactions(status, minAge));
+    return fetchStatus()
+        .thenCompose(
+            status ->
+                callShards(
+                    status,
+                    TransactionRpcs.LIST_TRANSACTIONS,
+                    new TransactionRpcs.ListTransactions(minAge.toMillis(), List.of())))
+        .thenApply(
+            lists ->
+                streamParts(lists).sorted(Comparator.comparing(PendingTransaction::id)).toList());
   }
 
   /**
-   * Commits or aborts the parts of transaction {@code id} that are in doubt, and removes it from
-   * the list. It refuses to abort one of which a bucket has applied its part.
+   * Ends every transaction in doubt whose parts prove its outcome, and returns the ids of the
+   * others that need an operator.
    */
-  public CompletableFuture<Empty> resolveTransaction(String id, boolean isCommit) {
-    long deadlineNanos =
-        client.getLoop().getNanoTime() + client.getConfig().requestTimeout().toNanos();
-    return fetchStatus()
+  public CompletableFuture<List<String>> resolveTransactions() {
+    return listTransactions(Duration.ofMillis(Long.MAX_VALUE))
         .thenCompose(
-            status -> {
-              checkCondition(
-                  status.problems().stream()
-                      .noneMatch(problem -> problem.kind() == HealthProblem.Kind.NO_LEADER),
-                  "some bucket has no leader, and may have applied its part; see 'lodestar node list'");
-              return listParts(status, id)
-                  .thenCompose(
-                      parts -> {
-                        checkParts(id, parts, isCommit);
-                        var request = new TransactionRpcs.ResolveTransaction(id, isCommit);
-                        return resolveParts(status, request, deadlineNanos);
-                      });
+            parts -> {
+              List<String> ids = parts.stream().map(PendingTransaction::id).distinct().toList();
+              List<String> remainingIds = new ArrayList<>();
+              CompletableFuture<Empty> progress = completedFuture(Empty.INSTANCE);
+              for (List<String> batch : Lists.partition(ids, TransactionRpcs.MAX_ID_COUNT)) {
+                progress = progress.thenCompose(unused -> resolveProven(batch, remainingIds));
+              }
+              return progress.thenApply(unused -> remainingIds);
             });
   }
 
-  private static void checkParts(String id, List<PendingTransaction> parts, boolean isCommit) {
-    Set<State> states = parts.stream().map(PendingTransaction::state).collect(Collectors.toSet());
-    checkCondition(
-        !Collections.disjoint(states, Set.of(State.IN_DOUBT, State.APPLIED, State.INCOMPLETE)),
-        "transaction " + id + " is neither in doubt nor incomplete");
-    checkCondition(
-        isCommit || !states.contains(State.APPLIED),
-        "a bucket has applied its part of transaction " + id + ", so it can only be committed");
+  /** Commits or aborts transaction {@code id}, unless its parts prove the other outcome. */
+  public CompletableFuture<Empty> resolveTransaction(String id, boolean isCommit) {
+    List<String> ids = List.of(id);
+    return fetchParts(ids)
+        .thenCompose(
+            parts -> {
+              checkCondition(
+                  hasState(parts, State.IN_DOUBT, State.APPLIED, State.INCOMPLETE)
+                      && !hasState(parts, State.UNDECIDED, State.COMMITTING),
+                  "transaction "
+                      + id
+                      + " is neither in doubt nor incomplete, or has not ended yet");
+              checkCondition(
+                  !hasState(parts, State.IN_DOUBT, State.PREPARED)
+                      || findProvenOutcome(parts).orElse(isCommit) == isCommit,
+                  "the parts of transaction "
+                      + id
+                      + " prove that it must be "
+                      + (isCommit ? "aborted" : "committed"));
+              return applyOutcomes(isCommit ? ids : List.of(), ids);
+            });
   }
 
-  private CompletableFuture<Empty> resolveParts(
-      ClusterStatus status, TransactionRpcs.ResolveTransaction request, long deadlineNanos) {
+  /**
+   * Returns whether the parts that hold rows must be committed. With a part missing that is
+   * unknown: it may be lost, or released after all parts had applied, and then they are delayed
+   * copies.
+   */
+  private static Optional<Boolean> findProvenOutcome(List<PendingTransaction> parts) {
+    if (!hasState(parts, State.APPLIED) || !hasState(parts, State.IN_DOUBT, State.PREPARED)) {
+      return Optional.of(false);
+    }
+    // A deposed leader can repeat a part.
+    long hashSum = parts.stream().mapToLong(PendingTransaction::voteHash).distinct().sum();
+    return parts.stream().anyMatch(part -> part.voteDigest() == hashSum)
+        ? Optional.of(true)
+        : Optional.empty();
+  }
+
+  private CompletableFuture<Empty> resolveProven(List<String> ids, List<String> remainingIds) {
+    return fetchParts(ids)
+        .thenCompose(
+            allParts -> {
+              List<String> committedIds = new ArrayList<>();
+              List<String> resolvedIds = new ArrayList<>();
+              Multimaps.index(allParts, PendingTransaction::id)
+                  .asMap()
+                  .forEach(
+                      (id, parts) -> {
+                        Optional<Boolean> outcome =
+                            hasState(parts, State.INCOMPLETE)
+                                ? Optional.empty()
+                                : findProvenOutcome(List.copyOf(parts));
+                        (outcome.isPresent() ? resolvedIds : remainingIds).add(id);
+                        if (outcome.orElse(false)) {
+                          committedIds.add(id);
+                        }
+                      });
+              return applyOutcomes(committedIds, resolvedIds);
+            });
+  }
+
+  /** The applied parts are the proof of a commit, so they are forgotten last. */
+  private CompletableFuture<Empty> applyOutcomes(List<String> committedIds, List<String> allIds) {
+    long deadlineNanos =
+        client.getLoop().getNanoTime() + client.getConfig().requestTimeout().toNanos();
+    return repeatRequest(new TransactionRpcs.ResolveTransactions(committedIds, true), deadlineNanos)
+        .thenCompose(
+            unused ->
+                repeatRequest(
+                    new TransactionRpcs.ResolveTransactions(allIds, false), deadlineNanos));
+  }
+
+  private CompletableFuture<Empty> repeatRequest(
+      TransactionRpcs.ResolveTransactions request, long deadlineNanos) {
+    if (request.ids().isEmpty()) {
+      return completedFuture(Empty.INSTANCE);
+    }
     var pause = new CompletableFuture<Empty>();
-    return callShards(status, TransactionRpcs.RESOLVE_TRANSACTION, request)
+    return fetchStatus()
+        .thenCompose(status -> callShards(status, TransactionRpcs.RESOLVE_TRANSACTIONS, request))
         .thenComposeAsync(
             unused -> {
               client.getLoop().schedule(POLL_INTERVAL_NANOS, () -> pause.complete(Empty.INSTANCE));
               return pause;
             },
             client.getLoop())
-        .thenCompose(unused -> listParts(status, request.id()))
+        .thenCompose(unused -> fetchParts(request.ids()))
         .thenCompose(
             parts -> {
-              if (parts.isEmpty()) {
+              if (request.isCommit()
+                  ? !hasState(parts, State.IN_DOUBT, State.PREPARED)
+                  : parts.isEmpty()) {
                 return completedFuture(Empty.INSTANCE);
               }
               checkCondition(
                   deadlineNanos - client.getLoop().getNanoTime() > 0,
-                  "these parts remain; repeat the same command: " + parts);
-              return resolveParts(status, request, deadlineNanos);
+                  "transaction "
+                      + parts.get(0).id()
+                      + " has not ended yet; repeat the same command");
+              return repeatRequest(request, deadlineNanos);
             });
   }
 
-  private CompletableFuture<List<PendingTransaction>> listParts(ClusterStatus status, String id) {
-    return listTransactions(status, Duration.ZERO)
-        .thenApply(all -> all.stream().filter(part -> part.id().equals(id)).toList());
+  /** Fails unless a leader of every bucket answers, because any of them may have a part. */
+  private CompletableFuture<List<PendingTransaction>> fetchParts(List<String> ids) {
+    var request = new TransactionRpcs.ListTransactions(0, ids);
+    return fetchStatus()
+        .thenCompose(
+            status ->
+                callShards(status, TransactionRpcs.LIST_TRANSACTIONS, request)
+                    .thenApply(
+                        lists -> {
+                          checkLeaders(status, lists);
+                          return streamParts(lists).toList();
+                        }));
   }
 
-  private CompletableFuture<List<PendingTransaction>> listTransactions(
-      ClusterStatus status, Duration minAge) {
-    var request = new TransactionRpcs.ListTransactions(minAge.toMillis());
-    return callShards(status, TransactionRpcs.LIST_TRANSACTIONS, request)
-        .thenApply(
-            lists ->
-                lists.stream()
-                    .flatMap(list -> list.transactions().stream())
-                    .sorted(Comparator.comparing(PendingTransaction::id))
-                    .toList());
+  private static void checkLeaders(
+      ClusterStatus status, List<TransactionRpcs.TransactionList> lists) {
+    Set<Long> groupIds =
+        lists.stream().flatMap(list -> list.groupIds().stream()).collect(Collectors.toSet());
+    for (TableStatus table : status.tables()) {
+      for (int bucket = 0; bucket < table.leaders().size(); bucket++) {
+        if (!groupIds.contains(GroupIds.of(table.id(), bucket))) {
+          throw new LodestarException(
+              ErrorCode.UNAVAILABLE,
+              String.format(
+                  "bucket %d of table '%s' has no leader, and may have a part; repeat the command once it has",
+                  bucket, table.name()));
+        }
+      }
+    }
+  }
+
+  private static Stream<PendingTransaction> streamParts(
+      List<TransactionRpcs.TransactionList> lists) {
+    return lists.stream().flatMap(list -> list.transactions().stream());
+  }
+
+  private static boolean hasState(Collection<PendingTransaction> parts, State... states) {
+    return parts.stream().map(PendingTransaction::state).anyMatch(Arrays.asList(states)::contains);
   }
 
   private CompletableFuture<ClusterStatus> fetchStatus() {

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket.transaction;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * A coordinator's decision to commit an attempt.
@@ -34,5 +35,21 @@ record CommitDecision(
     output.writeVarLong(cutNumber);
     output.writeVarLongs(groupIds);
     output.writeVarLongs(prepareIndexes);
+  }
+
+  static long hashVote(long groupId, long prepareIndex) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(groupId) + prepareIndex);
+  }
+
+  /**
+   * Returns the sum of the votes' hashes. Should the decision be lost, it proves that the prepares
+   * that remain are the ones that voted, and no delayed copies of those that have applied.
+   */
+  long computeVoteDigest() {
+    long digest = 0;
+    for (int part = 0; part < groupIds.length; part++) {
+      digest += hashVote(groupIds[part], prepareIndexes[part]);
+    }
+    return digest;
   }
 }

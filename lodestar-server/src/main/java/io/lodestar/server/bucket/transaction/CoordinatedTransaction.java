@@ -64,6 +64,7 @@ final class CoordinatedTransaction {
   AttemptId attempt;
   Phase phase = Phase.QUEUED;
   long cutNumber;
+  long voteDigest;
   long phaseStartNanos;
   long nextRepetitionNanos;
   int timeoutCount;
@@ -77,6 +78,11 @@ final class CoordinatedTransaction {
     this.startNanos = startNanos;
     prepareIndexes = new long[groupIds.length];
     offsets = new long[groupIds.length];
+  }
+
+  void setDecision(CommitDecision newDecision) {
+    decision = newDecision;
+    voteDigest = newDecision.computeVoteDigest();
   }
 
   Request getRequest() {

@@ -87,10 +87,10 @@ public final class LeaderTransactions {
     startSweeping();
   }
 
-  /** See {@link TransactionRpcs.ResolveTransaction}. */
+  /** See {@link TransactionRpcs.ResolveTransactions}. */
   public void forceOutcome(AttemptId attempt, boolean isCommit) {
     participant.forceOutcome(attempt, isCommit);
-    if (scope.table().getIncompleteAttempts().containsKey(attempt)) {
+    if (!isCommit && scope.table().getIncompleteAttempts().containsKey(attempt)) {
       unloggedDismissals.add(attempt);
     }
     if (!unloggedDismissals.isEmpty() || participant.hasDelayedWork()) {

@@ -33,6 +33,7 @@ final class Participation {
   long prepareIndex;
   long cutNumber;
   long offset;
+  long voteDigest;
   long nextQueryNanos;
 
   Participation(
@@ -45,10 +46,12 @@ final class Participation {
     nextQueryNanos = startNanos;
   }
 
-  static Participation ofResolution(AttemptId attempt, long offset, long nowNanos) {
+  static Participation ofResolution(AttemptId attempt, ResolvedPart part, long nowNanos) {
     var resolved =
         new Participation(attempt, new Seniority(0, 0), Phase.RESOLVED, NO_WRITE, nowNanos);
-    resolved.offset = offset;
+    resolved.offset = part.offset();
+    resolved.prepareIndex = part.prepareIndex();
+    resolved.voteDigest = part.voteDigest();
     return resolved;
   }
 

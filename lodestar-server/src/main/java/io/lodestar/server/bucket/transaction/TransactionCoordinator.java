@@ -234,7 +234,7 @@ final class TransactionCoordinator {
 
   private void adoptDecision(AttemptId attempt, CommitDecision decision) {
     var transaction = new CoordinatedTransaction(attempt, decision.groupIds(), scope.getNanoTime());
-    transaction.decision = decision;
+    transaction.setDecision(decision);
     transactions.add(transaction);
     attempts.put(attempt, transaction);
     scope.keys().holdKey(decision.keyId());
@@ -311,7 +311,11 @@ final class TransactionCoordinator {
     CommitDecision decision = transaction.decision;
     if (decision != null) {
       return new Commit(
-          transaction.attempt, groupId, decision.prepareIndexes()[part], decision.cutNumber());
+          transaction.attempt,
+          groupId,
+          decision.prepareIndexes()[part],
+          decision.cutNumber(),
+          transaction.voteDigest);
     }
     Request request = transaction.getRequest();
     return new Prepare(
@@ -344,7 +348,7 @@ final class TransactionCoordinator {
             transaction.cutNumber,
             transaction.groupIds,
             transaction.prepareIndexes);
-    transaction.decision = decision;
+    transaction.setDecision(decision);
     transaction.phase = Phase.DECIDING;
     logUrgently(
         () -> {

@@ -9,11 +9,14 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,35 +51,42 @@ public final class TransactionInspector {
 
   /** Lists those that need an operator, and the others from {@code minAgeMillis} on. */
   public List<PendingTransaction> listTransactions(long minAgeMillis) {
+    return listTransactions(
+        _ -> true,
+        part ->
+            part.isInDoubt
+                || (part.holdsRows() && measureAgeMillis(part.startNanos) >= minAgeMillis),
+        minAgeMillis);
+  }
+
+  /** Lists all that the bucket has logged of {@code attempts}. */
+  public List<PendingTransaction> listAttempts(Set<AttemptId> attempts) {
+    return listTransactions(
+        attempts::contains, part -> part.phase != Participation.Phase.QUEUED, 0);
+  }
+
+  private List<PendingTransaction> listTransactions(
+      Predicate<AttemptId> isSelected, Predicate<Participation> isListed, long minAgeMillis) {
     List<PendingTransaction> listed = new ArrayList<>();
     scope
         .table()
         .getIncompleteAttempts()
         .forEach(
-            (attempt, groupIds) -> {
-              for (long groupId : groupIds) {
-                listed.add(
-                    describe(
-                        attempt,
-                        State.INCOMPLETE,
-                        groupId == 0 ? scope.groupId() : groupId,
-                        0,
-                        ""));
-              }
-            });
+            (attempt, groupIds) ->
+                Arrays.stream(groupIds)
+                    .filter(_ -> isSelected.test(attempt))
+                    .map(groupId -> groupId == 0 ? scope.groupId() : groupId)
+                    .forEach(
+                        groupId ->
+                            listed.add(describe(attempt, State.INCOMPLETE, groupId, 0, "", null))));
     for (Participation part : participations) {
-      long ageMillis = measureAgeMillis(part.startNanos);
-      if (part.holdsRows() && (part.isInDoubt || ageMillis >= minAgeMillis)) {
-        State state = part.isInDoubt ? State.IN_DOUBT : State.PREPARED;
-        listed.add(describe(part.attempt, state, scope.groupId(), ageMillis, formatRows(part)));
-      } else if (part.isInDoubt) {
-        String detail = part.offset < 0 ? "its changes are lost" : "offset " + part.offset;
-        listed.add(describe(part.attempt, State.APPLIED, scope.groupId(), ageMillis, detail));
+      if (isSelected.test(part.attempt) && isListed.test(part)) {
+        listed.add(describePart(part));
       }
     }
     for (CoordinatedTransaction transaction : coordinator.getTransactions()) {
       long ageMillis = measureAgeMillis(transaction.startNanos);
-      if (ageMillis >= minAgeMillis) {
+      if (isSelected.test(transaction.attempt) && ageMillis >= minAgeMillis) {
         State state = transaction.decision == null ? State.UNDECIDED : State.COMMITTING;
         listed.add(
             describe(
@@ -84,10 +94,21 @@ public final class TransactionInspector {
                 state,
                 scope.groupId(),
                 ageMillis,
-                formatAwaited(transaction)));
+                formatAwaited(transaction),
+                null));
       }
     }
     return listed;
+  }
+
+  private PendingTransaction describePart(Participation part) {
+    long ageMillis = measureAgeMillis(part.startNanos);
+    if (part.holdsRows()) {
+      State state = part.isInDoubt ? State.IN_DOUBT : State.PREPARED;
+      return describe(part.attempt, state, scope.groupId(), ageMillis, formatRows(part), part);
+    }
+    String detail = part.offset < 0 ? "its changes are lost" : "offset " + part.offset;
+    return describe(part.attempt, State.APPLIED, scope.groupId(), ageMillis, detail, part);
   }
 
   /** Returns a bucket as {@code NAME/NUMBER}. */
@@ -101,14 +122,21 @@ public final class TransactionInspector {
   }
 
   private PendingTransaction describe(
-      AttemptId attempt, State state, long groupId, long ageMillis, String detail) {
+      AttemptId attempt,
+      State state,
+      long groupId,
+      long ageMillis,
+      String detail,
+      @Nullable Participation part) {
     return new PendingTransaction(
         attempt.toString(),
         state,
         getTableName(scope.getRouter().getMetadata(), groupId),
         GroupIds.getBucket(groupId),
         ageMillis,
-        Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
+        Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."),
+        part == null ? 0 : CommitDecision.hashVote(groupId, part.prepareIndex),
+        part == null ? 0 : part.voteDigest);
   }
 
   private long measureAgeMillis(long startNanos) {

@@ -54,7 +54,7 @@ public sealed interface TransactionMessage {
       implements Command {}
 
   /** Applies the prepare at {@code prepareIndex}, and no later copy of it. */
-  record Commit(AttemptId attempt, long groupId, long prepareIndex, long cutNumber)
+  record Commit(AttemptId attempt, long groupId, long prepareIndex, long cutNumber, long voteDigest)
       implements Command {}
 
   /**

@@ -43,6 +43,7 @@ public final class TransactionMessageCodec {
         output.writeByte(COMMIT);
         output.writeVarLong(commit.prepareIndex());
         output.writeVarLong(commit.cutNumber());
+        output.writeLong(commit.voteDigest());
       }
       case Release release -> {
         output.writeByte(RELEASE);
@@ -85,7 +86,8 @@ public final class TransactionMessageCodec {
               Seniority.read(input),
               input.readVarInt(),
               input.readSizedBytes());
-      case COMMIT -> new Commit(attempt, groupId, input.readVarLong(), input.readVarLong());
+      case COMMIT ->
+          new Commit(attempt, groupId, input.readVarLong(), input.readVarLong(), input.readLong());
       case RELEASE -> new Release(attempt, groupId, input.readVarLong());
       case IN_DOUBT -> new InDoubt(attempt, groupId);
       case VOTE -> new Vote(attempt, groupId, input.readVarLong(), input.readVarLong());

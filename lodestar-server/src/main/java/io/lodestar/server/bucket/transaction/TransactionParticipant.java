@@ -89,10 +89,10 @@ final class TransactionParticipant {
     scope.table().getPrepares().forEach((attempt, part) -> adoptPrepare(attempt, part, nowNanos));
     scope
         .table()
-        .getResolvedOffsets()
+        .getResolutions()
         .forEach(
-            (attempt, offset) ->
-                participations.put(attempt, Participation.ofResolution(attempt, offset, nowNanos)));
+            (attempt, part) ->
+                participations.put(attempt, Participation.ofResolution(attempt, part, nowNanos)));
   }
 
   CutRecorder getCuts() {
@@ -178,10 +178,10 @@ final class TransactionParticipant {
     if (participation == null || !participation.isInDoubt) {
       return;
     }
-    if (isCommit && participation.phase == Phase.PREPARED) {
-      queueCommit(participation, cuts.getCutNumber());
-    } else {
+    if (!isCommit) {
       release(participation);
+    } else if (participation.phase == Phase.PREPARED) {
+      queueCommit(participation, cuts.getCutNumber());
     }
   }
 
@@ -301,6 +301,7 @@ final class TransactionParticipant {
   private void handleCommit(Commit commit, @Nullable Participation participation) {
     if (participation != null && participation.prepareIndex == commit.prepareIndex()) {
       if (participation.phase == Phase.PREPARED) {
+        participation.voteDigest = commit.voteDigest();
         queueCommit(participation, commit.cutNumber());
       }
     } else if (participation == null || participation.phase == Phase.PREPARED) {
@@ -343,9 +344,7 @@ final class TransactionParticipant {
   }
 
   private void markInDoubt(Participation participation) {
-    if (isDropped) {
-      release(participation);
-    } else if (!participation.isInDoubt) {
+    if (!participation.isInDoubt) {
       participation.isInDoubt = true;
       LOG.warn(
           "Transaction {} is in doubt in bucket {}: its coordinator may have lost the decision."
@@ -472,7 +471,8 @@ final class TransactionParticipant {
         scope.entry().getRecords(),
         participation.attempt,
         participation.cutNumber,
-        participation.offset);
+        new ResolvedPart(
+            participation.offset, participation.prepareIndex, participation.voteDigest));
     entryTasks.add(
         () -> {
           participation.phase = Phase.RESOLVED;

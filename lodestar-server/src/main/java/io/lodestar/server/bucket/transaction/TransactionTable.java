@@ -26,7 +26,7 @@ public final class TransactionTable implements BucketStateModule {
   private static final int MAX_INCOMPLETE_COUNT = 10_000;
 
   private final Map<AttemptId, PreparedPart> prepares = new LinkedHashMap<>();
-  private final Map<AttemptId, Long> resolvedOffsets = new LinkedHashMap<>();
+  private final Map<AttemptId, ResolvedPart> resolutions = new LinkedHashMap<>();
   private final Map<AttemptId, CommitDecision> decisions = new LinkedHashMap<>();
 
   /** For the operator: the buckets that may lack their part of a transaction. 0 is this bucket. */
@@ -53,7 +53,7 @@ public final class TransactionTable implements BucketStateModule {
 
   /** Returns whether a new leader has transactions to continue. */
   public boolean hasUnfinishedAttempts() {
-    return !prepares.isEmpty() || !resolvedOffsets.isEmpty() || !decisions.isEmpty();
+    return !prepares.isEmpty() || !resolutions.isEmpty() || !decisions.isEmpty();
   }
 
   public boolean hasIncompleteAttempts() {
@@ -67,7 +67,7 @@ public final class TransactionTable implements BucketStateModule {
    */
   public List<AttemptId> listAttempts(Set<Long> groupIds, boolean isOwnGroupListed) {
     return Stream.concat(
-            Stream.concat(prepares.keySet().stream(), resolvedOffsets.keySet().stream())
+            Stream.concat(prepares.keySet().stream(), resolutions.keySet().stream())
                 .filter(attempt -> isOwnGroupListed || groupIds.contains(attempt.groupId())),
             decisions.entrySet().stream()
                 .filter(
@@ -82,8 +82,8 @@ public final class TransactionTable implements BucketStateModule {
     return prepares;
   }
 
-  Map<AttemptId, Long> getResolvedOffsets() {
-    return resolvedOffsets;
+  Map<AttemptId, ResolvedPart> getResolutions() {
+    return resolutions;
   }
 
   Map<AttemptId, CommitDecision> getDecisions() {
@@ -117,10 +117,11 @@ public final class TransactionTable implements BucketStateModule {
     records.writeSizedBytes(write);
   }
 
-  static void logResolution(ByteWriter records, AttemptId attempt, long cutNumber, long offset) {
+  static void logResolution(
+      ByteWriter records, AttemptId attempt, long cutNumber, ResolvedPart part) {
     startRecord(records, Entries.RESOLUTION, attempt);
     records.writeVarLong(cutNumber);
-    records.writeVarLong(offset + 1);
+    part.write(records);
   }
 
   static void logRelease(ByteWriter records, AttemptId attempt) {
@@ -172,11 +173,10 @@ public final class TransactionTable implements BucketStateModule {
         checkState(prepares.remove(attempt) != null, "attempt %s is not prepared", attempt);
         resolvedCutNumber = Math.max(resolvedCutNumber, input.readVarLong());
         cutNumber = Math.max(cutNumber, resolvedCutNumber);
-        resolvedOffsets.put(attempt, input.readVarLong() - 1);
+        resolutions.put(attempt, ResolvedPart.read(input));
       }
       case Entries.RELEASE -> {
-        PreparedPart part =
-            resolvedOffsets.remove(attempt) == null ? prepares.remove(attempt) : null;
+        PreparedPart part = resolutions.remove(attempt) == null ? prepares.remove(attempt) : null;
         // The coordinator may have completed with a resolution that was lost here.
         if (part != null && part.logIndex() < lossIndex) {
           addIncompleteAttempt(attempt, new long[] {0});
@@ -206,13 +206,14 @@ public final class TransactionTable implements BucketStateModule {
     if (!start.keepsLog()) {
       prepares.keySet().forEach(attempt -> addIncompleteAttempt(attempt, new long[] {0}));
       prepares.clear();
-      resolvedOffsets.replaceAll(
-          (attempt, offset) -> {
-            if (offset < start.historyEndOffset()) {
-              return offset;
+      resolutions.replaceAll(
+          (attempt, part) -> {
+            if (part.offset() < start.historyEndOffset()) {
+              return part;
             }
             addIncompleteAttempt(attempt, new long[] {0});
-            return TransactionMessage.Resolved.LOST;
+            return new ResolvedPart(
+                TransactionMessage.Resolved.LOST, part.prepareIndex(), part.voteDigest());
           });
     }
   }
@@ -226,7 +227,7 @@ public final class TransactionTable implements BucketStateModule {
     output.writeVarLong(lossIndex);
     output.writeBoolean(hasEverPrepared);
     writeMap(output, prepares, part -> part.write(output));
-    writeMap(output, resolvedOffsets, offset -> output.writeVarLong(offset + 1));
+    writeMap(output, resolutions, part -> part.write(output));
     writeMap(output, decisions, decision -> decision.write(output));
     writeMap(output, incompleteAttempts, output::writeVarLongs);
   }
@@ -243,7 +244,7 @@ public final class TransactionTable implements BucketStateModule {
     lossIndex = input.readVarLong();
     hasEverPrepared = input.readBoolean();
     readMap(input, prepares, PreparedPart::read);
-    readMap(input, resolvedOffsets, reader -> reader.readVarLong() - 1);
+    readMap(input, resolutions, ResolvedPart::read);
     readMap(input, decisions, CommitDecision::read);
     readMap(input, incompleteAttempts, ByteReader::readVarLongs);
   }

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.Admin;
 import io.lodestar.client.internal.transaction.TransactionAdmin;
-import io.lodestar.core.admin.TransactionRpcs.PendingTransaction;
-import io.lodestar.core.admin.TransactionRpcs.State;
-import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.SchemaChange;
@@ -38,7 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -188,21 +185,19 @@ final class TransactionRun {
   /** Follows the runbook, and returns whether nothing was left to resolve. */
   private boolean resolveDoubts() {
     var admin = new TransactionAdmin(getContext(workload.getAdminClient()));
-    List<PendingTransaction> listed =
+    try {
+      List<String> remainingIds =
+          workload.await("the proven outcomes apply", admin.resolveTransactions());
+      for (String id : remainingIds) {
+        logger.info("Aborting transaction {}", id);
         workload.await(
-            "the transactions are listed",
-            admin.listTransactions(SimulatedCluster.TIMEOUT).exceptionally(_ -> List.of()));
-    Map<String, Boolean> verdicts = new TreeMap<>();
-    listed.forEach(
-        part -> verdicts.merge(part.id(), part.state() == State.APPLIED, Boolean::logicalOr));
-    verdicts.forEach(
-        (id, isCommit) -> {
-          logger.info("Resolving transaction {} with isCommit={}", id, isCommit);
-          workload.await(
-              "a transaction is resolved",
-              admin.resolveTransaction(id, isCommit).exceptionally(_ -> Empty.INSTANCE));
-        });
-    return listed.isEmpty();
+            "a transaction is aborted", admin.resolveTransaction(id, /* isCommit= */ false));
+      }
+      return remainingIds.isEmpty();
+    } catch (CompletionException e) {
+      logger.info("The resolution is repeated after {}", e.toString());
+      return false;
+    }
   }
 
   /** Adds the faults that {@link FaultSchedule} aims at the workload's table only. */

@@ -340,8 +340,58 @@ class TransactionFaultScenarioTest {
   }
 
   @Test
-  void decisionThatMayBeLostLeavesPrepareToTheOperator() {
+  void transactionInDoubtThatNoBucketHasAppliedIsAborted() {
     var scenario = new TransactionScenario(3, SETTINGS);
+    String id = leaveTransactionInDoubt(scenario).attempt().toString();
+
+    assertThatThrownBy(
+            () -> scenario.await(scenario.getAdmin().resolveTransaction(id, /* isCommit= */ true)))
+        .hasMessageContaining("prove that it must be aborted");
+    assertThat(scenario.await(scenario.getAdmin().resolveTransactions())).isEmpty();
+
+    assertThat(scenario.listTransactions()).isEmpty();
+    assertThat(scenario.readStock(scenario.participant, 1)).isEqualTo(INITIAL_STOCK);
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK);
+    scenario.cluster.pollUntil(
+        "the problem has ended",
+        () -> !scenario.hasProblem(HealthProblem.Kind.TRANSACTIONS_BLOCKED));
+  }
+
+  @Test
+  void transactionInDoubtThatOneBucketHasAppliedIsCommitted() {
+    var scenario = new TransactionScenario(3, SETTINGS);
+    TransactionMessage.Vote vote = leaveTransactionInDoubt(scenario);
+    deliverCommit(
+        scenario,
+        vote,
+        scenario.listTransactions().stream().mapToLong(PendingTransaction::voteHash).sum());
+
+    assertThat(scenario.await(scenario.getAdmin().resolveTransactions())).isEmpty();
+
+    assertThat(scenario.listTransactions()).isEmpty();
+    assertThat(scenario.readStock(scenario.participant, 1)).isEqualTo(INITIAL_STOCK - 1);
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 1);
+  }
+
+  @Test
+  void prepareInDoubtThatTheDecisionDidNotNameIsLeftToTheOperator() {
+    var scenario = new TransactionScenario(3, SETTINGS);
+    TransactionMessage.Vote vote = leaveTransactionInDoubt(scenario);
+    String id = vote.attempt().toString();
+    deliverCommit(scenario, vote, /* voteDigest= */ 1);
+
+    assertThat(scenario.await(scenario.getAdmin().resolveTransactions())).containsExactly(id);
+    scenario.await(scenario.getAdmin().resolveTransaction(id, /* isCommit= */ false));
+
+    assertThat(scenario.listTransactions()).isEmpty();
+    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK);
+  }
+
+  /**
+   * Loses the coordinator's leader while both parts are prepared, and returns the participant's
+   * vote.
+   */
+  private static TransactionMessage.Vote leaveTransactionInDoubt(TransactionScenario scenario) {
     scenario.dropMessages(message -> !(message instanceof TransactionMessage.Prepare));
     scenario.commit(takeStock(1, 1));
     scenario.runUntil("the participant has voted", () -> !scenario.droppedMessages.isEmpty());
@@ -360,15 +410,23 @@ class TransactionFaultScenarioTest {
         .extracting(PendingTransaction::state)
         .containsExactly(State.IN_DOUBT, State.IN_DOUBT);
     assertThat(scenario.hasProblem(HealthProblem.Kind.TRANSACTIONS_BLOCKED)).isTrue();
-    scenario.await(
-        scenario.getAdmin().resolveTransaction(parts.getFirst().id(), /* isCommit= */ true));
+    return (TransactionMessage.Vote) scenario.droppedMessages.getFirst();
+  }
 
-    assertThat(scenario.listTransactions()).isEmpty();
-    assertThat(scenario.readStock(scenario.participant, 1)).isEqualTo(INITIAL_STOCK - 1);
-    assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 1);
-    scenario.cluster.pollUntil(
-        "the problem has ended",
-        () -> !scenario.hasProblem(HealthProblem.Kind.TRANSACTIONS_BLOCKED));
+  /** Gives the participant the commit of a decision that the coordinator has lost. */
+  private static void deliverCommit(
+      TransactionScenario scenario, TransactionMessage.Vote vote, long voteDigest) {
+    var commit =
+        new TransactionMessage.Commit(
+            vote.attempt(), vote.groupId(), vote.prepareIndex(), 0, voteDigest);
+    int leaderId = scenario.cluster.findLeader(vote.groupId()).orElseThrow().getId();
+    assertThat(
+            scenario
+                .findBucket(scenario.participant, leaderId)
+                .orElseThrow()
+                .tryHandleTransactionMessage(commit))
+        .isTrue();
+    scenario.runMillis(100);
   }
 
   private static void assertApplied(

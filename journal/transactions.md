@@ -1,0 +1,82 @@
+# Two-phase commit between buckets, and cuts
+
+**Problem.** A checkout decrements 15 rows in different buckets and inserts an order. It needed a saga, which leaks stock when its service crashes.
+The goals were 10,000 checkouts/s on 12 cores at a p99 of 60 ms, half of that with one product in every basket, and no cost for tables without transactions.
+[The protocol](../docs/formats/transactions.md) describes the result. A discrete-event model came first; it had no Raft, admission, offsets or declared losses, and most decisions below concern those.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How is a retry deduplicated? | Every transaction is a write with an idempotency key. The key is held from admission to completion, and a decision carries it to the next leader. | A session evaluates strictly in order, so one transaction that waits for another bucket would block its client's writes. The price is that transactions share the keys' horizon. |
+| Which bucket coordinates? | The greatest hash of an operation's bucket key and the key's time | The first operation: a product in every basket would coordinate everything. A hash of group ids, which was built first: after a restore of one table, a repetition chose another bucket and could apply again. |
+| Who knows the offsets after a failover of the coordinator? | Participants keep them until a release, which is the same message and record as an abort. | Answering only after the completion commits costs a fourth commit, and does not help: the leader can fail just before it. |
+| How do shards talk? | One connection per pair of shards, and one frame per loop iteration. One timer per shard repeats and expires everything. | The replication links exist only between shards that share a group, and would tie this code to Raft's. |
+| What checks a prepare? | The ordinary evaluator, whose changes are rolled back. So overflow, null and size errors have one implementation. | A second, checking evaluator |
+| How are shared reservations checked? | Each guard and type limit becomes a bound on the value before the part. Equal increments count once, so a popular row costs as much as its distinct quantities. | Trying the orders is exponential; a unit test uses that as its reference. |
+| What does a retry do? | It probes the buckets that had conflicts, with a delay by its rank among the row's claims. | The model's 5 to 40 ms and a full attempt: each of 1,000 waiters would log 15 prepares and releases 40 times a second. |
+| How long is an attempt? | 500 ms, doubling | The model's 100 ms never ends on a disk or link that is slower than that. |
+| Where does a plain write wait? | Outside the queue, with the later batches of its own session | At the queue's head, as for a disk read: one lock would stop the bucket. |
+| What does a drop do? | It refuses requests at once, but keeps the index and defers its record until the bucket's transactions have ended. | Closing the index at the mark, as before, loses prepared parts. Removing a coordinator's decision breaks transactions in other tables. |
+| Are recorded cuts logged? | No. Only the numbers are, and a new leader calls the cuts below its last resolution invalid. | Logging offsets would save a client one retry per failover. |
+
+A bucket without transactions pays a null check per write and per request batch, and 16 bytes more per pending batch. That has not been timed on a quiet machine.
+
+## Overload
+
+Messages between shards need no credit, and a transaction's credit is its size, a small part of its cost. So nothing bounded the attempts in progress, and an overload would queue at the participants, holding rows and timing out. A shard now
+coordinates 4,096 parts at once. The first version of that limit kept the waiting transactions in the set that is swept every 50 ms, and started them however late.
+
+These runs offered 15,000 checkouts/s to three nodes of one shard, with a million keys in 40 buckets and no readers. Other work kept the machine at a load of 40 to 75 on 32 cores, so the shards got 1.6 to 1.8 cores in all. Each is one run of 30 s, and none had a violation.
+
+| Version | Checkouts/s | Shards' CPU per checkout | Sweeps' share of the shards |
+|---|---|---|---|
+| Waiting transactions are swept; timeout 30 s | 3,400, and falling as the queue grew | 452 µs | 33% |
+| They are not, and none starts in its last 200 ms; timeout 5 s | 4,400, steady | 379 µs | 6% |
+| Also prefetching of the parts' rows, no multiset for a row with one holder, and fewer sweeps of participants | 4,500 | 397 µs | 4.5% |
+
+The last step gained nothing that this machine could show; in the profile, index probes fell from 8.5% to 7.3% with the prefetch. At 2,000 checkouts/s in 200 buckets a checkout took 790 µs, because an entry then holds about one part.
+The profile is flat. Its largest item is cache misses in hash maps, most of them keyed by attempt, at about 20%. The next step would be to replace the releases of completed attempts by a watermark per coordinator, which removes a message and a record from each part.
+**The targets have not been measured on a quiet machine here.**
+
+## The simulator
+
+Seeds from 40,000,000 on run transactions, plain writes, lookups and cuts on a few rows, under every kind of fault. Half of the runs also lose and repeat transaction messages, one in ten fills the WAL, and one in ten loses two nodes.
+After such a loss only at-most-once, the guards and liveness are checked.
+
+| Seeds | Commit | Failed | Cause |
+|---|---|---|---|
+| 1,560 | Before `d15b99b4` | 9 | The four that were traced were in doubt after a declared loss, as designed. The run now acts as the operator. |
+| 6,000 | About `d15b99b4`, half with cuts | 3 | The test read the tables while an undecided transaction of a killed client was still being retried. It now waits for those too. |
+| 6,000 | `36b68687` | 1 | A lookup's credit leaked on the network thread, outside this code |
+| 20,000 | `3b2d5896` | 5 | Four had the same leak, and one the bug below |
+
+**An operator's commit applied a part twice** (seed 40116342). The runbook said to commit a transaction in doubt if any bucket had applied its part. But a delayed copy of a prepare can arrive after its own bucket's release, while
+another bucket still has its offset. A coordinator is safe from that, since its commit names the prepare's log index; the operator had lost those with the decision. A commit now carries a digest of all indexes. With it the command proves the outcome
+itself, and asks only if a part is missing.
+
+### Mutations
+
+Each of the model's 13 mutations was made in the Java code, and run on seeds from 40,000,000 on, on the code just after `36b68687`.
+
+| Mutation | First failure, as the seed's last digits | Violation |
+|---|---|---|
+| The cut takes one bucket's number | 4 | A cut lacks an acknowledged transaction |
+| Resolutions ignore cuts | 0 | A cut splits a transaction |
+| A cut is recorded despite prepares | 2 | The same |
+| No cut becomes invalid | 1 | The same |
+| A commit keeps the prepare's cut number | 1 | The same |
+| Prepares ignore reservations | 5 | A guard is false at its change |
+| Prepares ignore locks | 1 | The same |
+| Only the new guard is checked | 12 | The same |
+| Plain writes ignore prepares | 1 | The same |
+| A commit ignores the prepare's index | 12 | An operation applies twice |
+| The decision ends at the first resolution | 1 | Changes are not at the acknowledged offsets |
+| A deposed coordinator answers queries | None in about 600 | A scripted scenario fails: a committed part is lost |
+| No claims | None in 900 | A scripted scenario fails: a lock on busy rows times out |
+
+A veto that skips its entry, which the model lacks, also needs a scripted scenario. The random runs' load ends, so they cannot show starvation, and a deposed leader rarely gets a query for its successor's attempt.
+
+## Not built
+
+History does not publish cuts, so a restore can hold part of a transaction, and Spark and Python need positions from `lodestar cut`.
