@@ -1,7 +1,9 @@
 package io.lodestar.server.replication;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Replicas that wait for one step of the host, each at most once, in order of arrival. */
 final class ReplicaQueue {
@@ -37,6 +39,13 @@ final class ReplicaQueue {
       replica.queueFlags |= flag;
       waiting.add(replica);
     }
+  }
+
+  /** Moves the matching replicas ahead of the others, and keeps the order within both parts. */
+  void moveToFront(Predicate<HostedReplica> isUrgent) {
+    List<HostedReplica> urgent = waiting.stream().filter(isUrgent).toList();
+    waiting.removeIf(isUrgent);
+    urgent.reversed().forEach(waiting::addFirst);
   }
 
   int size() {

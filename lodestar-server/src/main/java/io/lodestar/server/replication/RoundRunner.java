@@ -3,7 +3,9 @@ package io.lodestar.server.replication;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.replication.ReplicaQueue.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -38,6 +40,9 @@ final class RoundRunner {
   private final ReplicaQueue waiting = new ReplicaQueue(Kind.SEAL);
   private final ReplicaQueue held = new ReplicaQueue(Kind.SEALED);
   private final List<HostedReplica> batch = new ArrayList<>();
+
+  /** The groups that got only one entry in a long round. They start the next one. */
+  private final Set<HostedReplica> deprivedLeaders = new HashSet<>();
 
   /** The replicas at the head of {@link #waiting} that belong to the round in progress. */
   private int remainingCount;
@@ -99,6 +104,10 @@ final class RoundRunner {
   /** Runs the first slice of a round in this call, so that a few writes wait for no other task. */
   void startIfDue() {
     if (isDue()) {
+      if (!deprivedLeaders.isEmpty()) {
+        waiting.moveToFront(deprivedLeaders::contains);
+        deprivedLeaders.clear();
+      }
       remainingCount = waiting.size();
       long readCount = totalReadCount.getAsLong() - readCountAtRoundStart;
       readCountAtRoundStart += readCount;
@@ -130,6 +139,9 @@ final class RoundRunner {
     sealing = false;
     long nowNanos = loop.getNanoTime();
     if (++visitCount == MAX_VISIT_COUNT || nowNanos - roundStartNanos > LONG_ROUND_NANOS) {
+      if (visitCount == 1) {
+        deprivedLeaders.addAll(batch);
+      }
       batch.forEach(this::add);
       batch.clear();
     }
