@@ -34,6 +34,12 @@ final class CachedLookups {
   /** The cache misses of so many lookups overlap, and their answers share a frame. */
   private static final int BATCH_SIZE = 64;
 
+  /**
+   * After so many lookups in one iteration of the loop, about 200 microseconds, the thread is the
+   * bottleneck. It then shares the work with the shards that have capacity.
+   */
+  private static final int BUSY_LOOKUP_COUNT = 256;
+
   private static final int MAX_ROW_BYTES = 64 << 10;
 
   // Beyond these lengths of waiting answers the shards take over, which read after the proof.
@@ -104,6 +110,7 @@ final class CachedLookups {
 
   private int unprovedBytes;
   private long answerCount;
+  private int iterationLookupCount;
 
   @SuppressWarnings("UnusedVariable") // See PublishedRows.touchSlot.
   private long touchSum;
@@ -126,15 +133,25 @@ final class CachedLookups {
         requests.add(LookupRequest.read(input, nowNanos));
         cost += requests.getLast().getCost();
       }
-      if (channel.getLookupCredit().tryCharge(NO_GROUP, cost)) {
+      if (!channel.getLookupCredit().tryCharge(NO_GROUP, cost)) {
+        refuseBatch(channel);
+      } else if (iterationLookupCount >= BUSY_LOOKUP_COUNT && channel.hasShardCapacity()) {
+        channel.forwardLookups(List.copyOf(requests), NO_GROUP);
+      } else {
+        countLookups();
         locateRows(channel);
         answerBatch(channel);
-      } else {
-        refuseBatch(channel);
       }
     }
     requests.clear();
     input.clear();
+  }
+
+  private void countLookups() {
+    if (iterationLookupCount == 0) {
+      loop.executeBeforeFlush(() -> iterationLookupCount = 0);
+    }
+    iterationLookupCount += requests.size();
   }
 
   private void refuseBatch(ShardChannel channel) {

@@ -177,7 +177,12 @@ final class ShardChannel {
     for (LookupRequest request : requests) {
       lookupPool.transfer(chargedGroupId, request.groupId(), request.getCost());
     }
+    route.addForwardedLookups(requests.size());
     shard.getLoop().execute(() -> shardEnd.deliverLookups(requests));
+  }
+
+  boolean hasShardCapacity() {
+    return route.hasLookupCapacity();
   }
 
   /** Sends a {@link FrameType#RESPONSE} frame of the network thread, with any new credit. */
@@ -212,6 +217,7 @@ final class ShardChannel {
     for (int i = 0; i < releases.length; i += 2) {
       lookupPool.release(releases[i], (int) releases[i + 1]);
     }
+    route.addForwardedLookups(-releases.length / 2);
     if (intervalNanos == 0) {
       announceCredit();
     }

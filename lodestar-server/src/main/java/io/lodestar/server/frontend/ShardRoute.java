@@ -13,10 +13,15 @@ final class ShardRoute {
   /** Credit keeps well-behaved clients below this, so a hung shard blocks no other's requests. */
   private static final long MAX_TRANSIT_BYTES = 32 << 20;
 
+  /** Enough to keep a shard busy through one iteration of a busy network thread. */
+  private static final int MAX_SHARED_LOOKUP_COUNT = 4096;
+
   private final Shard shard;
   private final CreditPool normalLookupCredit;
   private final CreditPool lowLookupCredit;
   private final AtomicLong transitBytes = new AtomicLong();
+
+  private int forwardedLookupCount;
 
   ShardRoute(Shard shard, EventLoop loop, MemoryBudget memory, int routeCount) {
     this.shard = shard;
@@ -40,6 +45,15 @@ final class ShardRoute {
   /** Counts frames that enter or leave the shard's task queue. Thread-safe. */
   void addTransitBytes(long byteCount) {
     transitBytes.addAndGet(byteCount);
+  }
+
+  /** Counts lookups that the shard is given or, if {@code count} is negative, has answered. */
+  void addForwardedLookups(int count) {
+    forwardedLookupCount += count;
+  }
+
+  boolean hasLookupCapacity() {
+    return forwardedLookupCount < MAX_SHARED_LOOKUP_COUNT;
   }
 
   boolean isBacklogged() {

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reserves a core for each loop that owns clients' sockets, on which it never waits for a time
- * slice to end. Only threads that always yield to it may use the rest of that core. See
- * journal/thread-scheduling.md.
+ * slice to end. The rest of that core is for threads that always yield to it, and for work so far
+ * behind that requests are about to wait for it. See journal/thread-scheduling.md.
  *
  * @param loopPrefix followed by an index, it names the loops that get {@code reservedCores}
  */
@@ -85,7 +85,7 @@ record CoreAssignment(String loopPrefix, List<Integer> reservedCores, List<Integ
   void pinThread(ThreadClass threadClass) {
     if (isPinned()) {
       CpuAffinity.pinCurrentThread(
-          threadClass == ThreadClass.IDLE
+          threadClass == ThreadClass.IDLE || threadClass == ThreadClass.OVERDUE
               ? Stream.concat(otherCores.stream(), reservedCores.stream()).toList()
               : otherCores);
     }

@@ -133,7 +133,7 @@ public final class RandomRun {
       kinds.add(FaultKind.DEAD_CONNECTION);
     }
     settings.put("network.threads", Long.toString(seed / 7 % 3));
-    if (seed >= 50_000_000 && seed / 3 % 2 == 0) {
+    if (seed >= 35_000_000 && seed / 3 % 2 == 0) {
       kinds.add(FaultKind.LOOP_PAUSE);
     }
     if (pausesClients) {
