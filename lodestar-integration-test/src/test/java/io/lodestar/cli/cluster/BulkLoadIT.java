@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.client.BulkLoad;
+import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.StoredRow;
@@ -110,6 +111,23 @@ class BulkLoadIT {
       load.addRow(createKey(1));
     }
     assertThat(table.lookupRow(createKey(1))).isEmpty();
+  }
+
+  @Test
+  void rowsKeepTheirColumnsIfTheSchemaChangesBeforeTheUpload() throws IOException {
+    try (BulkLoad load = BulkLoad.open(createTable("altered"), directory)) {
+      load.addRow(createKey(1).withValue("note", "kept"));
+      cluster
+          .runCommand("table", "alter", "altered", "--rename-column", "note=remark")
+          .expectExitCode(0);
+      cluster.runCommand("table", "add-column", "altered", "note INT").expectExitCode(0);
+      assertThat(load.finish()).isOne();
+    }
+    try (Lodestar client = cluster.connectClient()) {
+      Row row = client.openTable("altered").lookupRow(createKey(1)).orElseThrow().row();
+      assertThat(row.getValue("remark")).isEqualTo("kept");
+      assertThat(row.getValue("note")).isNull();
+    }
   }
 
   @Test

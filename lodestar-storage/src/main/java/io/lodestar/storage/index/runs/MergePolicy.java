@@ -52,7 +52,7 @@ final class MergePolicy {
     long rowLength = RunLists.getRowLength(newestFirst);
     int depth = RunLists.getDepth(newestFirst);
     if (idleCount == newestFirst.size()
-        && (partition.isFullMergeRequested || hasLegacyRun(newestFirst))
+        && partition.isFullMergeRequested
         && Merge.getLength(newestFirst) <= maxLength) {
       return newestFirst;
     }
@@ -94,7 +94,12 @@ final class MergePolicy {
         return List.of(run);
       }
     }
-    return List.of();
+    // Last, because every bucket waits for its conversion at once, on a large node for days.
+    return idleCount == newestFirst.size()
+            && hasLegacyRun(newestFirst)
+            && Merge.getLength(newestFirst) <= maxLength
+        ? newestFirst
+        : List.of();
   }
 
   /** Returns whether any merge is better than waiting for the most efficient one. */

@@ -140,6 +140,21 @@ final class RunEngineTest {
   }
 
   @Test
+  void pendingConversionDoesNotDelayMergeOfSmallRuns() throws IOException {
+    var writer = new LegacyIndexWriter(3);
+    writer.addRun(generateRows(5000, 1, 0), 4096, STATE);
+    writer.writeFiles(disk, DIRECTORY, GROUP_ID);
+    openEngine(1 << 20);
+    for (int version = 1; version <= 8; version++) {
+      commitRows(generateRows(10, 1, version));
+    }
+    assertThat(
+            MergePolicy.chooseRuns(
+                (RunPartition) partition, listRuns(), /* isSpaceScarce= */ false, Long.MAX_VALUE))
+        .isEqualTo(listRuns().subList(0, 8));
+  }
+
+  @Test
   void readsRowsOfEveryLengthAcrossBlocksAndPages() throws IOException {
     List<byte[]> rows = new ArrayList<>();
     for (int id = 0; id < 6000; id++) {
