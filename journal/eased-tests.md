@@ -25,3 +25,16 @@ The rule is that a test which is itself wrong is replaced by one as strict. Wher
 | `SharedChannelScenarioTest` | It allowed three more connections than nodes, for control calls | It counts only data connections, and requires exactly one for each node. |
 
 The simulator's regression seeds no longer repeated their bugs. Each bug now has [a scripted test](simulator.md#do-the-old-bugs-stay-caught).
+
+## New seeds of the Flink comparison
+
+With the stricter `QueryRun`, 99 of the seeds 5000 to 5099 equalled their batch result: 47 with a union, 47 with a statement set, and 56 after following a refusal's advice. The result of 14 was empty.
+No query with only filters, regular joins, aggregates, windows and unions was refused under aligned checkpoints. The generator draws no Top-N.
+
+Seed 5014 failed, as it does with the earlier `QueryRun`. Flink cannot estimate a join after a filter on `TIMESTAMP_LTZ`, but did not fail with the other connector.
+That connector lacked watermark pushdown, so its plan had another operator before the filter. With it, both fail alike, and the seed passes with its next query.
+
+## A race in the tests of asynchronous lookups
+
+On a loaded machine, `RetractionIT.updateAfterRescalingFailsInsteadOfOvertakingInsertInFlight` timed out once while it waited for its source. By reading, the cause is the test's join condition, which blocks the thread that completes a lookup.
+That is normally the client's, but it is the task's own if the result arrives before Flink has registered its callback. All such tests now block only the client's thread, and insert rows until one has.

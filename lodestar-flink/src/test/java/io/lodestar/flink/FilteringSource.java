@@ -3,6 +3,7 @@ package io.lodestar.flink;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.legacy.table.connector.source.SourceFunctionProvider;
@@ -13,15 +14,22 @@ import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.connector.source.ScanTableSource;
 import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
+import org.apache.flink.table.connector.source.abilities.SupportsWatermarkPushDown;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.expressions.ResolvedExpression;
 import org.apache.flink.table.factories.DynamicTableFactory;
 import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.Factory;
 
-/** Another connector's source with filter pushdown. It accepts no filter, and is never read. */
+/**
+ * Another connector's source with the pushdown of filters and watermarks. It accepts no filter, and
+ * is never read.
+ */
 public final class FilteringSource
-    implements ScanTableSource, SupportsFilterPushDown, DynamicTableSourceFactory {
+    implements ScanTableSource,
+        SupportsFilterPushDown,
+        SupportsWatermarkPushDown,
+        DynamicTableSourceFactory {
   /** Returns an environment in which a table without options has this source. */
   public static TableEnvironment createEnvironment() {
     TableEnvironment environment = TableEnvironment.create(new Configuration());
@@ -41,6 +49,9 @@ public final class FilteringSource
   public SupportsFilterPushDown.Result applyFilters(List<ResolvedExpression> filters) {
     return SupportsFilterPushDown.Result.of(List.of(), filters);
   }
+
+  @Override
+  public void applyWatermark(WatermarkStrategy<RowData> strategy) {}
 
   @Override
   public ChangelogMode getChangelogMode() {

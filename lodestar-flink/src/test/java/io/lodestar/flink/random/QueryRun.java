@@ -1,7 +1,7 @@
 package io.lodestar.flink.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Throwables;
 import io.lodestar.client.Row;
@@ -263,7 +263,11 @@ final class QueryRun implements AutoCloseable {
                     .replaceAll(" METADATA FROM '\\w+' VIRTUAL", "")));
     // That source has no lookups.
     String sql = candidate.hasLookupJoin() ? candidate.batchSql() : candidate.streamingSql();
-    assertThatThrownBy(() -> environment.explainSql(sql)).hasStackTraceContaining(message);
+    assertThat(catchThrowable(() -> environment.explainSql(sql)))
+        .as(
+            "another connector's failure for %s with %s; Lodestar's was %s",
+            sql, declarations, stackTrace)
+        .hasStackTraceContaining(message);
   }
 
   private void createSink(String name, String alias) {
