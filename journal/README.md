@@ -58,21 +58,21 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Idempotency keys across a new epoch](idempotency-keys.md)
 - [Idempotency keys that state their time](timed-idempotency-keys.md)
-- [Two-phase commit between buckets, and cuts](transactions.md)
-- [Transactions in the client, over HTTP and in the checks](transaction-interfaces.md)
 - [Returning the row of a write](returning.md)
+- [How a stored row identifies its schema](schema-versions.md)
+- [Transactions in the client, over HTTP and in the checks](transaction-interfaces.md)
 
 ## The index and the disk
 
 - [The key index on disk](index.md)
 - [The slowest lookups of an index on disk](index-latency.md)
 - [The index's cost when all rows fit in memory](index-resident-buckets.md)
-- [An index far larger than memory](large-index.md)
-- [Compressed runs](index-compression.md)
 - [Copying and repairing indexes](index-transfer.md)
 - [Scans that skip tombstones](tombstones.md)
 - [One scheduler for the disk](disk-scheduler.md)
 - [Why the index's files delayed the WAL](device-stalls.md)
+- [Compressed runs](index-compression.md)
+- [An index far larger than memory](large-index.md)
 
 ## The controller and membership
 
@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Deletions in the blob store](deletions-in-the-blob-store.md)
 - [Backing up the blob store](backups.md)
 - [A restored table borrows its older history](restore.md)
+- [A deposed leader finishes its commits of history](commits-across-elections.md)
 
 ## Queries and other engines
 
@@ -164,3 +165,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Package layers and the client's API](package-structure.md)
 - [Caveats that hid wrong results](caveats.md)
 - [Outcomes of the known limits and leads](known-limits.md)
+- [Outcomes of the 67 open bugs of release 0.3.0](bug-outcomes.md)
