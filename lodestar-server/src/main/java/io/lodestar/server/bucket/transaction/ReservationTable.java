@@ -193,7 +193,7 @@ final class ReservationTable implements ChangeGate {
    * @return {@link #NO_CONFLICT}, or the rank for {@link TransactionMessage.Conflict}
    */
   int claimConflictingRows(List<Intent> intents, Seniority seniority, long nowNanos) {
-    renewClaims(seniority.ownerId(), nowNanos);
+    renewClaims(seniority, nowNanos);
     int rank = NO_CONFLICT;
     for (Intent intent : intents) {
       ReservedRow row = rows.get(intent.key());
@@ -274,7 +274,7 @@ final class ReservationTable implements ChangeGate {
       row.waitingOwnerIds = new LongLinkedOpenHashSet(2);
     }
     row.waitingOwnerIds.add(seniority.ownerId());
-    renewClaims(seniority.ownerId(), nowNanos);
+    renewClaims(seniority, nowNanos);
     int unused = addClaim(row, null, seniority, nowNanos);
   }
 
@@ -371,10 +371,13 @@ final class ReservationTable implements ChangeGate {
     return rank;
   }
 
-  private void renewClaims(long ownerId, long nowNanos) {
-    Claimant claimant = claimants.get(ownerId);
-    if (claimant != null) {
+  /** An owner gets a new seniority from a new leader, and all rows must then agree on its age. */
+  private void renewClaims(Seniority seniority, long nowNanos) {
+    Claimant claimant = claimants.get(seniority.ownerId());
+    if (claimant != null && claimant.seniority.equals(seniority)) {
       claimant.expiryNanos = nowNanos + CLAIM_TIMEOUT_NANOS;
+    } else if (claimant != null) {
+      removeClaims(seniority.ownerId());
     }
   }
 

@@ -10,6 +10,7 @@ import static io.lodestar.testkit.transaction.StockTables.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
@@ -19,6 +20,8 @@ import io.lodestar.client.TransactionResult;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.transaction.AttemptId;
+import io.lodestar.server.bucket.transaction.Seniority;
 import io.lodestar.server.bucket.transaction.TransactionMessage;
 import io.lodestar.server.bucket.transaction.TransactionMetrics.Event;
 import java.time.Duration;
@@ -149,6 +152,31 @@ class TransactionConflictScenarioTest {
     isLoadStopped = true;
     assertThat(Duration.ofNanos(scenario.simulation.getNanoTime() - startNanos))
         .isLessThan(Duration.ofMillis(500));
+  }
+
+  /** Otherwise two transactions could each be the older one on some row, and wait forever. */
+  @Test
+  void claimTakesTheSeniorityThatTheNextCoordinatorGives() {
+    scenario.dropMessages(message -> message instanceof TransactionMessage.Prepare);
+    scenario.commit(setStock(1, 1));
+    scenario.runUntil("a prepare is dropped", () -> !scenario.droppedMessages.isEmpty());
+    var prepare = (TransactionMessage.Prepare) scenario.droppedMessages.getFirst();
+    scenario.dropMessages(_ -> true);
+    Bucket bucket = scenario.findBucket(participant, 2).orElseThrow();
+    assertThat(bucket.tryHandleTransactionMessage(prepare)).isTrue();
+
+    for (var seniority : List.of(new Seniority(1, 7), new Seniority(3, 7), new Seniority(2, 8))) {
+      var attempt = new AttemptId(prepare.attempt().groupId(), 0, 0, seniority.startMicros());
+      var probe =
+          new TransactionMessage.Prepare(
+              attempt, prepare.groupId(), true, seniority, prepare.schemaId(), prepare.write());
+      assertThat(bucket.tryHandleTransactionMessage(probe)).isTrue();
+      scenario.runMillis(10);
+    }
+
+    assertThat(Iterables.filter(scenario.droppedMessages, TransactionMessage.Conflict.class))
+        .extracting(TransactionMessage.Conflict::rank)
+        .containsExactly(0, 0, 0);
   }
 
   @Test
