@@ -101,7 +101,7 @@ Until then a miss reads an index page and a block of every run. On a node of 10 
 `LargeReplicaBenchmark` with 100 million rows (20.7 GB) answered 8.1, 4.2 and 4.9 s after its three starts. Lookup p99 was 53, 93 and 71 ms in the first 8 s, and 8, 8 and 113 ms in the next, on overloaded cores, so **whether a restart meets its limit is not known.**
 A call with 100 random keys then took 2.5 ms at the median, and one with 1,000 took 16 ms. Absent keys took 0.4 and 1.9 ms, because that heap holds the base's filter; without it, each takes one read.
 
-`large-index-faults.yaml` found no violation through a kill, a pause and a wiped disk. Neither did `index-copy.yaml`, whose 10.3 GB of rows take 3.6 GB on disk, and were copied in 64 s on overloaded nodes of two cores.
+`large-index-faults.yaml` found no violation through a kill, a pause and a wiped disk, nor in a second run that killed the receiver of a compressed copy. Neither did `index-copy.yaml`, whose 10.3 GB of rows take 3.6 GB on disk, and were copied in 64 s on overloaded nodes of two cores.
 That run preceded [compressed copies](index-compression.md#copies), and missed the latency limits before, during and after the copy.
 
 ## Direct I/O

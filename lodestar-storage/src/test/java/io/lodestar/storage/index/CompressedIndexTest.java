@@ -50,6 +50,26 @@ final class CompressedIndexTest {
     assertThat(listSymbolFiles()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void matchesModelAcrossCrashesAndChangesOfTheSetting(long seed) throws IOException {
+    var operations = new SplittableRandom(seed);
+    for (int round = 0; round < 4; round++) {
+      int vocabulary = 1 + operations.nextInt(3);
+      buckets.forEach(bucket -> bucket.vocabulary = vocabulary);
+      fillBuckets(harness, buckets, 3000);
+      for (int i = 0; i < 3000; i++) {
+        IndexContract.runRandomOperation(harness, buckets, operations);
+      }
+      disk.losePower(operations);
+      var engine = new EngineOptions(Long.MAX_VALUE, operations.nextInt(4) > 0);
+      harness.setOptions(new IndexOptions(MEMORY_BYTES >> operations.nextInt(3), engine));
+      restartIndex(/* mayBeLost= */ false);
+      checkAllRows(harness, buckets);
+      buckets.forEach(bucket -> assertThat(bucket.corruption).isNull());
+    }
+  }
+
   @Test
   void writesSymbolsAgainAfterFailedFlushAndDeletesThemWithTheLastRun() throws IOException {
     for (ModelBucket bucket : buckets) {
