@@ -8,7 +8,7 @@ so a node that was wiped afterwards blocked its buckets for ever.
 
 ## Design
 
-The node that gets the command asks every running node for a summary of its logs. A bucket is in the plan if lost nodes and replicas that have lost data form a majority of its voters, or if no survivor has a log.
+The node that gets the command asks every running node for a summary of its logs. A bucket is in the plan if lost nodes and replicas that have lost data or are unproven form a majority of its voters, or if no survivor has a log.
 For those it reads the best log's entries beyond its commit index, and the end of history from the blob store, since the controller may be down. A plan that gives up nothing is applied at once, so a script that removes one dead node keeps working.
 
 The plan's id is a hash of its decisions and of the logs' ends. It omits the commit offsets and history, which only make the loss smaller and would otherwise keep changing it.

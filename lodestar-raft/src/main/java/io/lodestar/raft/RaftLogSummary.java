@@ -5,14 +5,14 @@ import java.util.List;
 /**
  * What a replica can contribute to its group after a loss of nodes.
  *
- * @param dataLost see {@link HardState#dataLost}
+ * @param mayLackEntries whether the disk has lost data, or is unproven and may be an older copy
  * @param committed the newest configuration known to be committed
  * @param latest the newest configuration in the log, which has no voters if the log is empty
  */
 public record RaftLogSummary(
     long lastTerm,
     long lastIndex,
-    boolean dataLost,
+    boolean mayLackEntries,
     boolean hasLeader,
     Configuration committed,
     Configuration latest) {

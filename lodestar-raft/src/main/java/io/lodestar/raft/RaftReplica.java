@@ -150,7 +150,7 @@ public final class RaftReplica {
     return new RaftLogSummary(
         state.getLogEnd().term(),
         state.log.getLastIndex(),
-        state.dataLost,
+        state.dataLost || state.unproven,
         state.leaderId != NodeInfo.NO_NODE,
         getCommittedConfiguration(),
         getLatestConfiguration());

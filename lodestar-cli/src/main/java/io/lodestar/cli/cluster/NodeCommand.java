@@ -158,6 +158,13 @@ public final class NodeCommand {
       }
     }
     nodeIds.forEach(nodeId -> output.getStreams().err().println("Removed node " + nodeId + "."));
+    if (lost) {
+      output
+          .getStreams()
+          .err()
+          .println(
+              "Once every bucket has a leader, run 'lodestar transaction list': transactions in doubt hold their rows.");
+    }
     return ExitCodes.SUCCESS;
   }
 

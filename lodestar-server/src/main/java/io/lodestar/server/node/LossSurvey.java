@@ -147,7 +147,8 @@ final class LossSurvey {
   private boolean isMajorityGone(long groupId, List<Integer> voters) {
     return voters.stream()
             .filter(
-                nodeId -> lostNodeIds.contains(nodeId) || getSummary(groupId, nodeId).dataLost())
+                nodeId ->
+                    lostNodeIds.contains(nodeId) || getSummary(groupId, nodeId).mayLackEntries())
             .count()
         > voters.size() / 2;
   }
