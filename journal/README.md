@@ -85,6 +85,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Cluster health](cluster-health.md)
 - [A name is free only after every bucket is fenced](dropping-tables.md)
 - [Credentials](credentials.md)
+- [Revocations of clients are cluster metadata](revocations.md)
 
 ## Lost and copied disks
 

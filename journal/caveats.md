@@ -32,7 +32,7 @@ scale or availability are not listed.
 | A restore from a lost cluster lacks its untiered changes | They exist nowhere. |
 | A restore's source is deleted by hand | Only the operator knows that its cluster is gone. |
 | A revoked caller's presigned URLs work until they expire | S3 cannot revoke one URL. They cover only files that the caller was allowed to fetch. |
-| Revocation needs a restart; no encryption at rest; a secret in `--set` is briefly visible; engines bypass grants | Each needs an operator's action, or access that the operator granted. |
+| Revoking a node needs a restart; no encryption at rest; a secret in `--set` is briefly visible; engines bypass grants | Each needs an operator's action, or access that the operator granted. |
 | `sql` casts `'1.5'` and `'…00.0000015'` to the column's type | Confirmed. It is DuckDB's defined behavior, in its binder; unquoted numbers are exact. Now documented. |
 | `COPY … TO` Parquet in `sql` can merge -0.0 with 0.0 | DuckDB's writer; the two compare equal. |
 | Nanoseconds are dropped from a Java or Parquet value outside the key | The type holds microseconds, and no rows merge. |

@@ -9,7 +9,7 @@ Permissions are checked on every write and lookup, and those must keep working w
 | Option | For | Against |
 |---|---|---|
 | Users and grants in the controller | Changes and revocation take effect without a restart | More replicated state, commands and bootstrap rules; a node needs current metadata to admit anyone |
-| Grants signed into the certificate or token (chosen) | No server state; one check per connection, then a list scan per request | A change needs a new credential; revocation needs a setting and a rolling restart |
+| Grants signed into the certificate or token (chosen) | No server state; one check per connection, then a list scan per request | A change needs a new credential; revocation needs a [replicated list](revocations.md) |
 
 Only the second was built. TLS is negotiated on the acceptor's thread, and the connection then moves to its shard, so that a burst of
 handshakes delays no lookup. It uses the JDK's provider, whose cost is within the noise of a shared VM ([figures](earlier-runs.md#the-cost-of-tls)); a

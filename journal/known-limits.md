@@ -6,7 +6,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 |---|---|
 | **Loss** | |
 | A lost changelog file is not repaired from the WAL | [Fixed](bugs/lost-tiered-file-is-not-repaired.md), also [for metadata](bugs/lost-metadata-is-not-repaired.md) |
-| Restored disks that no witness exposes | [Open](bugs/restored-disks-lose-writes.md) |
+| Restored disks that no witness exposes | [Refused, or undetectable](bugs/restored-disks-lose-writes.md) |
 | A declared loss drops writes and table changes | [Open](bugs/declared-loss-drops-writes.md) |
 | A named reader in a longer pipeline | [Refused](bugs/pipeline-discards-committed-changes.md) |
 | **Wrong answers** | |
@@ -47,7 +47,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | History lag on MinIO and lookup latency at the full load; the copy rates behind the one-hour repair | In the [known issues](../README.md#unproven-at-full-scale), without a test: they need many machines |
 | **Security** | |
 | A failed restore leaves its copy | [Fixed](bugs/restart-aborts-restore.md) |
-| Revocation needs restarts; presigned URLs and node connections outlive credentials, which expire by wall clocks; outside engines bypass grants; conditions reveal rows; `--set` shows a secret; no encryption at rest, rate limit or audit log | Break no promise; see [security](../docs/security.md) |
+| Revoking a node needs restarts; presigned URLs and node connections outlive credentials, which expire by wall clocks; outside engines bypass grants; conditions reveal rows; `--set` shows a secret; no encryption at rest, rate limit or audit log | Break no promise; see [security](../docs/security.md) |
 | **Eased tests** | |
 | Larger files in the cut-link seeds | [Fixed](bugs/small-files-exceed-lag.md), and the test is restored |
 | The model-based test avoids known wrong answers | Restored for [Python's filters](bugs/python-row-filter-wrong-rows.md) and [exports](bugs/sql-casts-values.md). It still restricts Iceberg's Java reader, and its only fault is a pause. |
