@@ -1,5 +1,6 @@
 package io.lodestar.server.frontend;
 
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.CreditRequest;
@@ -7,6 +8,7 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.LookupRequest;
 import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.server.shard.ClientChannel;
@@ -157,15 +159,16 @@ final class ShardChannel {
     } else if (frame[0] == FrameType.PING) {
       lookupCredit.offerAdvance();
     }
+    long arrivalNanos = loop.getNanoTime();
+    boolean isDeferrable = isDeferrableWrite(frame, arrivalNanos);
     int byteCount = frame.length + FRAME_OVERHEAD_BYTES;
     route.addTransitBytes(byteCount);
     int transitBytes = requestBytes.addAndGet(byteCount);
     if (transitBytes >= MAX_TRANSIT_BYTES) {
       client.updateReading();
     }
-    long arrivalNanos = loop.getNanoTime();
     Runnable delivery = () -> shardEnd.deliverFrame(frame, arrivalNanos);
-    if (frame[0] == FrameType.WRITE && transitBytes < WAKE_UP_BYTES) {
+    if (isDeferrable && transitBytes < WAKE_UP_BYTES) {
       shard.executeBeforeRound(delivery);
     } else {
       shard.getLoop().execute(delivery);
@@ -204,6 +207,19 @@ final class ShardChannel {
   void notifyClosed() {
     lookupCredit.close();
     shard.getLoop().execute(() -> shardEnd.getEndpoint().onClose());
+  }
+
+  /**
+   * Returns whether {@code frame} can wait for the shard's next round. One that begins with a
+   * transaction cannot: its prepares would then miss a round of their own shards.
+   */
+  private boolean isDeferrableWrite(byte[] frame, long arrivalNanos) {
+    if (frame[0] != FrameType.WRITE) {
+      return false;
+    }
+    var input = new ByteReader(frame, 1, frame.length - 1);
+    return !input.hasRemaining()
+        || !WriteRequestBatch.read(input, client.getCaller(), arrivalNanos).isTransaction();
   }
 
   /** Returns whether {@code transitBytes} has just fallen below its limit. */
