@@ -37,7 +37,16 @@ These runs offered 15,000 checkouts/s to three nodes of one shard, with a millio
 
 The last step gained nothing that this machine could show; in the profile, index probes fell from 8.5% to 7.3% with the prefetch. At 2,000 checkouts/s in 200 buckets a checkout took 790 µs, because an entry then holds about one part.
 The profile is flat. Its largest item is cache misses in hash maps, most of them keyed by attempt, at about 20%. The next step would be to replace the releases of completed attempts by a watermark per coordinator, which removes a message and a record from each part.
-**The targets have not been measured on a quiet machine here.**
+
+## Latency
+
+One run on a quiet machine, with 20 million keys on disk, sustained 10,000 checkouts/s at a p50 of 44 ms. **Its p99 of 64 to 101 ms missed the target.** A checkout took 711 µs of CPU, 454 µs of it on the shards, which were 76% busy.
+That run predates the change below. [Benchmark](../docs/benchmark.md) has the workloads.
+
+The client waits for three commits in sequence: the prepares, the decision and the resolutions. Each waits for a [round](rounds.md) of up to 8 ms, and two of them for the slowest of 15 buckets.
+The network thread also kept a transaction until the coordinator's next round, like any write, although its first step logs nothing. A frame that begins with a transaction now wakes the shard.
+In simulated time, at 4,000 transactions/s of 16 rows in 60 buckets, that left the p50 at 15 ms and lowered the p99 from 38 to 29 ms, in one run each.
+Logging the list of participants along with the prepares would save the decision's commit, but a new coordinator would then have to ask every participant for the outcome.
 
 ## The simulator
 
@@ -54,6 +63,9 @@ After such a loss only at-most-once, the guards and liveness are checked.
 **An operator's commit applied a part twice** (seed 40116342). The runbook said to commit a transaction in doubt if any bucket had applied its part. But a delayed copy of a prepare can arrive after its own bucket's release, while
 another bucket still has its offset. A coordinator is safe from that, since its commit names the prepare's log index; the operator had lost those with the decision. A commit now carries a digest of all indexes. With it the command proves the outcome
 itself, and asks only if a part is missing.
+
+**Two transactions waited for each other's claims after a failover.** A new leader gives a repeated transaction a new seniority, but its old claims were renewed, so two rows disagreed about which was older.
+A new seniority now drops them. No random seed had failed; the search began with rounds of 34 to 40 s in a flash sale on real processes.
 
 ### Mutations
 
