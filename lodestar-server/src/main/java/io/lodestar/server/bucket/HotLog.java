@@ -26,7 +26,7 @@ final class HotLog {
   private static final int MAX_RESUME_INDEX_COUNT = 4;
 
   /** A slot of the WAL's ring of entries, which is about two thirds full. */
-  private static final int MEMORY_BYTES_PER_ENTRY = 32;
+  private static final int MEMORY_BYTES_PER_ENTRY = 38;
 
   /** A sample, and its part of the stored state. */
   private static final int MEMORY_BYTES_PER_SAMPLE = 96;

@@ -307,6 +307,19 @@ public final class Settings {
           "64GiB",
           "The node's WAL size above which writes are refused.");
 
+  public static final Setting<Boolean> WAL_COMPRESSION =
+      defineComputed(
+          "wal.compression",
+          SettingType.BOOLEAN,
+          "true, unless `wal.segment-size` or `wal.max-size` makes segments smaller than 8MiB",
+          config ->
+              // Each segment stores up to 32 KiB of symbols; see journal/wal-compression.md.
+              Math.min(
+                      config.get(WAL_SEGMENT_SIZE),
+                      config.get(WAL_MAX_SIZE) / config.get(SHARD_COUNT) / 8)
+                  >= 8 << 20,
+          "Whether WAL entries are compressed. Turn it off if the shards are short of CPU time, and the disk has bandwidth to spare.");
+
   // Index
 
   // zstd sends fewer bytes, but takes more CPU on the server and in every reader. Turn it on where

@@ -126,7 +126,8 @@ final class StorageOpener {
             directory.resolve("wal"),
             (int) Math.min(MAX_SEGMENT_BYTES, config.get(Settings.WAL_SEGMENT_SIZE)),
             options.maxWalBytes(),
-            node.memory().openAccount(MemoryPool.WAL_CACHE, shardCount));
+            node.memory().openAccount(MemoryPool.WAL_CACHE, shardCount),
+            config.get(Settings.WAL_COMPRESSION));
 
     return Futures.callBlocking(
             executor, loop, () -> indexFactory.open(loop, directory.resolve("index")))

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The location, term and type of a range of entries, in a ring buffer: 16 bytes and one reference
+ * The location, term and type of a range of entries, in a ring buffer: 20 bytes and one reference
  * to the cached payload per entry.
  */
 final class EntryIndex {
@@ -16,6 +16,9 @@ final class EntryIndex {
 
   /** Per slot: the position, then {@code term << 33 | type << 25 | payloadLength}. */
   private long[] fields = new long[2 * MIN_CAPACITY];
+
+  /** The length of each record, which compression makes less than its header and payload. */
+  private int[] storedLengths = new int[MIN_CAPACITY];
 
   private byte[] @Nullable [] payloads = new byte[MIN_CAPACITY][];
   private long firstIndex;
@@ -50,6 +53,11 @@ final class EntryIndex {
     return (byte) (fields[2 * toSlot(index) + 1] >>> LENGTH_BITS);
   }
 
+  int getStoredLength(long index) {
+    return storedLengths[toSlot(index)];
+  }
+
+  /** Returns the length that the record has without compression. */
   int getRecordLength(long index) {
     int payloadLength = (int) fields[2 * toSlot(index) + 1] & ((1 << LENGTH_BITS) - 1);
     return RecordFormat.INDEXED_HEADER_SIZE + payloadLength;
@@ -64,7 +72,7 @@ final class EntryIndex {
   }
 
   /** Sets an entry, and extends the range to include it. */
-  void put(long index, long position, int term, byte type, int payloadLength) {
+  void put(long index, long position, int term, byte type, int payloadLength, int storedLength) {
     long newFirstIndex = isEmpty() ? index : Math.min(firstIndex, index);
     long newEndIndex = isEmpty() ? index + 1 : Math.max(endIndex, index + 1);
     if (newEndIndex - newFirstIndex > payloads.length) {
@@ -73,6 +81,7 @@ final class EntryIndex {
     firstIndex = newFirstIndex;
     endIndex = newEndIndex;
     int slot = toSlot(index);
+    storedLengths[slot] = storedLength;
     fields[2 * slot] = position;
     fields[2 * slot + 1] =
         (long) term << TERM_SHIFT | (type & 0xffL) << LENGTH_BITS | payloadLength;
@@ -112,14 +121,17 @@ final class EntryIndex {
         MAX_ENTRY_COUNT);
     int capacity = Integer.highestOneBit((int) Math.max(entryCount, MIN_CAPACITY) * 2 - 1);
     long[] newFields = new long[2 * capacity];
+    int[] newStoredLengths = new int[capacity];
     byte[] @Nullable [] newPayloads = new byte[capacity][];
     for (long index = firstIndex; index < endIndex; index++) {
       int slot = (int) index & (capacity - 1);
       newFields[2 * slot] = fields[2 * toSlot(index)];
       newFields[2 * slot + 1] = fields[2 * toSlot(index) + 1];
       newPayloads[slot] = payloads[toSlot(index)];
+      newStoredLengths[slot] = storedLengths[toSlot(index)];
     }
     fields = newFields;
+    storedLengths = newStoredLengths;
     payloads = newPayloads;
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.storage.wal;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class EntryReader {
             new WalEntry(index, entries.getTerm(index), entries.getType(index), payload);
       } else {
         read.positions[i] = entries.getPosition(index);
-        read.lengths[i] = entries.getRecordLength(index);
+        read.lengths[i] = entries.getStoredLength(index);
         read.retainSegment(read.positions[i]);
       }
     }
@@ -93,6 +94,8 @@ final class EntryReader {
 
     /** The segment of each run of positions, in order. */
     final List<WalSegment> segments = new ArrayList<>();
+
+    final ByteWriter decodingBuffer = new ByteWriter(0);
 
     Read(long groupId, long fromIndex, int count) {
       this.groupId = groupId;
@@ -164,11 +167,16 @@ final class EntryReader {
                     offset,
                     files.getSegmentPath(segment.header.sequence())));
       }
+      int payloadOffset = start + RecordFormat.INDEXED_HEADER_SIZE;
+      int endOffset = start + lengths[i];
       return new WalEntry(
           fromIndex + i,
           RecordFormat.getTerm(buffer, start),
           RecordFormat.getEntryType(buffer, start),
-          Arrays.copyOfRange(buffer, start + RecordFormat.INDEXED_HEADER_SIZE, start + lengths[i]));
+          RecordFormat.isCompressed(buffer, start)
+              ? Objects.requireNonNull(segment.codec)
+                  .decode(buffer, payloadOffset, endOffset - payloadOffset, decodingBuffer)
+              : Arrays.copyOfRange(buffer, payloadOffset, endOffset));
     }
 
     private static boolean isInSegment(long position, WalSegment segment) {

@@ -10,7 +10,7 @@ import io.lodestar.core.bytes.Checksums;
  *  0 tag       int32  low half of the segment's salt, XOR the record's offset
  *  4 checksum  int32  CRC-32C of bytes 8 to the end, XOR the high half of the salt
  *  8 length    int32  of the whole record
- * 12 type      int8   bit 7 is set on the first record of a flush
+ * 12 type      int8   bit 7 is set on the first record of a flush, and bit 6 on a compressed entry
  * 13 groupId   int64
  * 21 sequence  int32  consecutive within a group, so that replay notices a lost record
  * 25 body             for entries and log starts: index int64, term int32, entry type int8, payload
@@ -40,6 +40,12 @@ final class RecordFormat {
 
   /** The ranges of damage that a recovery has already accounted for. */
   static final int KNOWN_DAMAGE = 10;
+
+  /** The symbols of the segment's {@link EntryCodec}. It is the segment's first record. */
+  static final int SYMBOLS = 11;
+
+  /** Added to {@link #ENTRY} or {@link #MOVED_ENTRY}. */
+  static final int COMPRESSED_FLAG = 0x40;
 
   static final int HEADER_SIZE = 25;
   static final int INDEXED_HEADER_SIZE = 38;
@@ -94,7 +100,11 @@ final class RecordFormat {
   }
 
   static int getType(byte[] array, int start) {
-    return array[start + TYPE_OFFSET] & (FLUSH_START_FLAG - 1);
+    return array[start + TYPE_OFFSET] & (COMPRESSED_FLAG - 1);
+  }
+
+  static boolean isCompressed(byte[] array, int start) {
+    return (array[start + TYPE_OFFSET] & COMPRESSED_FLAG) != 0;
   }
 
   static boolean isFlushStart(byte[] array, int start) {

@@ -21,21 +21,32 @@ import org.jspecify.annotations.Nullable;
 final class RecordReplayer {
   /** {@code payload} is null for a data entry, which stays on disk. */
   private record ReplayedEntry(
-      long position, int term, byte type, int payloadLength, byte @Nullable [] payload) {
+      long position,
+      int term,
+      byte type,
+      int payloadLength,
+      int storedLength,
+      byte @Nullable [] payload) {
     static ReplayedEntry decode(byte[] array, int start, long position) {
       byte type = RecordFormat.getEntryType(array, start);
+      int storedLength = RecordFormat.getLength(array, start);
+      int bodyLength = storedLength - RecordFormat.INDEXED_HEADER_SIZE;
       return new ReplayedEntry(
           position,
           RecordFormat.getTerm(array, start),
           type,
-          RecordFormat.getLength(array, start) - RecordFormat.INDEXED_HEADER_SIZE,
+          RecordFormat.isCompressed(array, start)
+              ? EntryCodec.readPayloadLength(
+                  array, start + RecordFormat.INDEXED_HEADER_SIZE, bodyLength)
+              : bodyLength,
+          storedLength,
           type == GroupLog.DATA_TYPE
               ? null
               : copyPayload(array, start, RecordFormat.INDEXED_HEADER_SIZE));
     }
 
     void addTo(GroupState group, long index) {
-      group.entries.put(index, position, term, type, payloadLength);
+      group.entries.put(index, position, term, type, payloadLength, storedLength);
       group.entries.setPayload(index, payload);
     }
   }

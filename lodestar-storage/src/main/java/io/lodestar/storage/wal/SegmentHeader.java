@@ -19,7 +19,10 @@ record SegmentHeader(int sequence, int previousLength, long startId, long proven
   static final int SIZE = 36;
 
   private static final int MAGIC = 0x4c41574c; // "LWAL"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Its segments have no compressed entries, and are otherwise the same. */
+  private static final int MIN_VERSION = 1;
 
   long computeSalt() {
     return HashCommon.murmurHash3(startId + HashCommon.murmurHash3((long) sequence));
@@ -47,8 +50,14 @@ record SegmentHeader(int sequence, int previousLength, long startId, long proven
     if (magic != MAGIC || input.readInt() != computeChecksum(bytes)) {
       return null;
     }
-    if (version != VERSION) {
-      throw new IOException("WAL format version " + version + " is not the supported " + VERSION);
+    if (version < MIN_VERSION || version > VERSION) {
+      throw new IOException(
+          "WAL format version "
+              + version
+              + " is outside the supported "
+              + MIN_VERSION
+              + " to "
+              + VERSION);
     }
     return header;
   }

@@ -3,12 +3,14 @@ package io.lodestar.storage.wal;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The sequence of segments, and the records that wait for the next flush. Owned by the loop. */
 final class SegmentLog {
@@ -27,6 +29,7 @@ final class SegmentLog {
   private List<Chunk> chunks = new ArrayList<>();
   private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
   private long syncedPosition;
+  private @Nullable EntryCodecTrainer trainer;
 
   /** The last of {@code recoveredSegments} is the new, empty active segment. */
   SegmentLog(int segmentSize, List<WalSegment> recoveredSegments) {
@@ -36,21 +39,40 @@ final class SegmentLog {
     syncedPosition = activeSegment.getEndPosition();
   }
 
+  /** Makes later segments compress their data entries, once {@code newTrainer} has a codec. */
+  void enableCompression(EntryCodecTrainer newTrainer) {
+    trainer = newTrainer;
+  }
+
   /** Appends a record whose body is {@code payload}, and returns its position. */
   long appendRecord(int type, long groupId, int sequence, byte[] payload) {
-    writeRecord(type, groupId, sequence, RecordFormat.HEADER_SIZE, payload);
-    return getEndPosition() - RecordFormat.HEADER_SIZE - payload.length;
+    checkLength(RecordFormat.HEADER_SIZE, payload);
+    ByteWriter buffer = getBuffer();
+    int start = buffer.reserve(RecordFormat.HEADER_SIZE);
+    buffer.writeBytes(payload);
+    return finishRecord(buffer, start, type, groupId, sequence);
   }
 
   /** Appends a record with an index and a term, and returns its position. */
   long appendIndexedRecord(
       int type, long groupId, int sequence, long index, int term, byte entryType, byte[] payload) {
-    int length = RecordFormat.INDEXED_HEADER_SIZE + payload.length;
-    ByteWriter buffer =
-        writeRecord(type, groupId, sequence, RecordFormat.INDEXED_HEADER_SIZE, payload);
-    RecordFormat.putIndexedFields(
-        buffer.getArray(), buffer.getLength() - length, index, term, entryType);
-    return getEndPosition() - length;
+    checkLength(RecordFormat.INDEXED_HEADER_SIZE, payload);
+    ByteWriter buffer = getBuffer();
+    int start = buffer.reserve(RecordFormat.INDEXED_HEADER_SIZE);
+    boolean isCompressed =
+        (type == RecordFormat.ENTRY || type == RecordFormat.MOVED_ENTRY)
+            && entryType == GroupLog.DATA_TYPE
+            && tryCompress(payload, buffer);
+    if (!isCompressed) {
+      buffer.writeBytes(payload);
+    }
+    RecordFormat.putIndexedFields(buffer.getArray(), start, index, term, entryType);
+    return finishRecord(
+        buffer,
+        start,
+        isCompressed ? type | RecordFormat.COMPRESSED_FLAG : type,
+        groupId,
+        sequence);
   }
 
   /** Hands the unflushed records to a flush. */
@@ -159,20 +181,29 @@ final class SegmentLog {
     return getAppendedBytes() - getOldestSegment().baseBytes;
   }
 
-  private ByteWriter writeRecord(
-      int type, long groupId, int sequence, int headerSize, byte[] payload) {
+  private boolean tryCompress(byte[] payload, ByteWriter buffer) {
+    if (trainer != null) {
+      trainer.offerPayload(payload);
+    }
+    return activeSegment.codec != null && activeSegment.codec.tryEncode(payload, buffer);
+  }
+
+  private static void checkLength(int headerSize, byte[] payload) {
     checkArgument(
         payload.length <= RecordFormat.MAX_RECORD_SIZE - headerSize,
         "payload of %s bytes exceeds the record limit of %s",
         payload.length,
         RecordFormat.MAX_RECORD_SIZE);
-    int length = headerSize + payload.length;
-    ByteWriter buffer = getBuffer();
-    int start = buffer.reserve(length);
+  }
+
+  /** Completes the record from {@code start} to the end of {@code buffer}. Returns its position. */
+  @CanIgnoreReturnValue
+  private long finishRecord(ByteWriter buffer, int start, int type, long groupId, int sequence) {
+    long position = getEndPosition();
+    int length = buffer.getLength() - start;
     RecordFormat.putHeader(buffer.getArray(), start, length, type, groupId, sequence);
-    System.arraycopy(payload, 0, buffer.getArray(), start + headerSize, payload.length);
     activeSegment.length += length;
-    return buffer;
+    return position;
   }
 
   /** A record never spans segments: the last one of a segment extends it by as much as needed. */
@@ -187,11 +218,17 @@ final class SegmentLog {
               previous.provenStartId());
       activeSegment = new WalSegment(header, activeSegment.baseBytes + activeSegment.length);
       segments.put(header.sequence(), activeSegment);
+      activeSegment.codec = trainer == null ? null : trainer.startSegment();
     } else if (!chunks.isEmpty()) {
       return chunks.getLast().records();
     }
     ByteWriter buffer = idleBuffers.isEmpty() ? new ByteWriter(4096) : idleBuffers.pop();
     chunks.add(new Chunk(activeSegment, activeSegment.length, buffer));
+    if (activeSegment.codec != null && activeSegment.length == SegmentHeader.SIZE) {
+      int start = buffer.reserve(RecordFormat.HEADER_SIZE);
+      buffer.writeBytes(activeSegment.codec.encodeSymbols());
+      finishRecord(buffer, start, RecordFormat.SYMBOLS, 0, 0);
+    }
     return buffer;
   }
 }

@@ -305,7 +305,8 @@ final class SharedGroupLog implements GroupLog {
 
   private void writeEntry(int recordType, long index, int term, byte type, byte[] payload) {
     long position = appendIndexedRecord(recordType, index, term, type, payload);
-    entries.put(index, position, term, type, payload.length);
+    entries.put(
+        index, position, term, type, payload.length, (int) (log.getEndPosition() - position));
     cache.addPayload(entries, index, payload);
     accountEntries(index, index + 1, 1);
   }
@@ -338,7 +339,7 @@ final class SharedGroupLog implements GroupLog {
   private void accountEntries(long fromIndex, long endIndex, int sign) {
     for (long index = fromIndex; index < endIndex; index++) {
       int byteCount = sign * entries.getRecordLength(index);
-      log.addLiveBytes(entries.getPosition(index), byteCount);
+      log.addLiveBytes(entries.getPosition(index), sign * entries.getStoredLength(index));
       sizeBytes += byteCount;
       maxEntryBytes = Math.max(maxEntryBytes, byteCount);
     }

@@ -55,6 +55,11 @@ public final class SharedWal implements Wal {
     this.environment = environment;
     this.loop = loop;
     log = recovery.log();
+    if (config.isCompressed()) {
+      log.enableCompression(
+          new EntryCodecTrainer(
+              environment.newBackgroundExecutor("wal-trainer", 1), config.segmentSize()));
+    }
     reserve = files.getReserve();
     hasLostData = recovery.hasLostData();
     outdatedGroupIds = recovery.outdatedGroupIds();

@@ -12,8 +12,14 @@ import java.nio.file.Path;
  * @param segmentSize reduced to an eighth of {@code maxSize}, since only whole segments are freed
  * @param maxSize the size above which {@link Wal#isFull} is true
  * @param cacheMemory the memory for recent entries
+ * @param isCompressed whether new entries may be compressed
  */
-public record WalConfig(Path directory, int segmentSize, long maxSize, MemoryAccount cacheMemory) {
+public record WalConfig(
+    Path directory,
+    int segmentSize,
+    long maxSize,
+    MemoryAccount cacheMemory,
+    boolean isCompressed) {
   private static final int MIN_SEGMENT_SIZE = 4096;
   private static final int MAX_SEGMENT_SIZE = 1 << 30;
 
@@ -31,6 +37,11 @@ public record WalConfig(Path directory, int segmentSize, long maxSize, MemoryAcc
   }
 
   public WalConfig(Path directory, int segmentSize, long maxSize, long cacheSize) {
-    this(directory, segmentSize, maxSize, MemoryAccount.withFixedLimit(cacheSize));
+    this(
+        directory,
+        segmentSize,
+        maxSize,
+        MemoryAccount.withFixedLimit(cacheSize),
+        /* isCompressed= */ false);
   }
 }

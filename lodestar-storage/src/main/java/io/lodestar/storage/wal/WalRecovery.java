@@ -166,7 +166,7 @@ final class WalRecovery {
       long position = WalSegment.toPosition(sequence, scanner.getOffset());
       addDamage(segment.getEndPosition(), position);
       try {
-        replayRecord(scanner.getArray(), scanner.getStart(), position);
+        replayRecord(segment, scanner.getArray(), scanner.getStart(), position);
       } catch (MalformedDataException e) {
         // Its checksum is right, so every replica may hold it: discarding it could lose them all.
         throw new IOException(
@@ -214,9 +214,15 @@ final class WalRecovery {
     SegmentFiles.syncFile(file);
   }
 
-  private void replayRecord(byte[] array, int start, long position) {
+  private void replayRecord(WalSegment segment, byte[] array, int start, long position) {
     int type = RecordFormat.getType(array, start);
-    if (type != RecordFormat.FIRST_SEGMENT && type != RecordFormat.KNOWN_DAMAGE) {
+    if (RecordFormat.isCompressed(array, start) && segment.codec == null) {
+      // The damage that took the symbols has taken this entry too.
+      return;
+    }
+    if (type != RecordFormat.SYMBOLS
+        && type != RecordFormat.FIRST_SEGMENT
+        && type != RecordFormat.KNOWN_DAMAGE) {
       replayer.replayRecord(array, start, position);
       return;
     }
@@ -224,6 +230,8 @@ final class WalRecovery {
     var body = new ByteReader(array, start + RecordFormat.HEADER_SIZE, bodyLength);
     if (type == RecordFormat.FIRST_SEGMENT) {
       firstRequiredSequence = body.readInt();
+    } else if (type == RecordFormat.SYMBOLS) {
+      segment.codec = EntryCodec.readSymbols(body);
     }
     while (body.hasRemaining()) {
       knownDamages.add(new Damage(body.readLong(), body.readLong()));

@@ -23,6 +23,9 @@ final class WalSegment {
   /** The reads in progress, which delay recycling. */
   int readerCount;
 
+  /** Null unless the segment may have compressed entries. Set before its first entry. */
+  @Nullable EntryCodec codec;
+
   /** Null until the first flush into this segment. */
   volatile @Nullable DiskFile file;
 

@@ -23,10 +23,23 @@ final class WalFixture {
   MemoryDisk witnessDisk = new MemoryDisk();
   SteppedEnvironment environment;
   Wal wal;
+  private boolean hasRepetitivePayloads;
 
   WalFixture(long seed, int segmentSize, long cacheSize) {
     random = new SplittableRandom(seed);
     config = new WalConfig(DIRECTORY, segmentSize, 1L << 30, cacheSize);
+  }
+
+  /** Also makes later payloads compressible. */
+  void enableCompression() {
+    hasRepetitivePayloads = true;
+    config =
+        new WalConfig(
+            DIRECTORY,
+            config.segmentSize(),
+            config.maxSize(),
+            config.cacheMemory(),
+            /* isCompressed= */ true);
   }
 
   /** Opens the WAL, abandoning the previous instance and its tasks as a process crash does. */
@@ -60,6 +73,11 @@ final class WalFixture {
   byte[] newPayload(int length) {
     byte[] payload = new byte[length];
     random.nextBytes(payload);
+    if (hasRepetitivePayloads && random.nextInt(10) > 0) {
+      for (int i = 0; i < length; i++) {
+        payload[i] = i % 41 < 38 ? (byte) (i % 7 * 40) : payload[i];
+      }
+    }
     return payload;
   }
 

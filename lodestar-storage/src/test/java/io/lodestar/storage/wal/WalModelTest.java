@@ -2,6 +2,7 @@ package io.lodestar.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.MemoryDisk;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares random histories, with crashes and corruption, against {@link GroupModel}. */
 class WalModelTest {
   private static final int GROUP_COUNT = 5;
+  private static final long COMPRESSION_SEED = 1_000_000;
 
   /** Stops the process in the middle of a blocking task. */
   private static final class CrashError extends Error {
@@ -35,8 +37,11 @@ class WalModelTest {
 
   static LongStream listSeeds() {
     // These seeds once lost all entries of a group without replay noticing.
-    return LongStream.concat(
-        LongStream.of(304, 433, 721), LongStream.range(0, Long.getLong("seedCount", 150)));
+    long seedCount = Long.getLong("seedCount", 150);
+    return Streams.concat(
+        LongStream.of(304, 433, 721),
+        LongStream.range(0, seedCount),
+        LongStream.range(COMPRESSION_SEED, COMPRESSION_SEED + seedCount));
   }
 
   @ParameterizedTest
@@ -94,6 +99,9 @@ class WalModelTest {
 
   private void start(long seed) throws IOException {
     fixture = new WalFixture(seed, 4096 << (seed % 3), seed % 2 == 0 ? 0 : 3000);
+    if (seed >= COMPRESSION_SEED) {
+      fixture.enableCompression();
+    }
     random = fixture.random;
     fixture.open();
     continueFrom(Map.of());

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * Chooses the symbols of a {@link SymbolTable}. Each round parses a sample with the last round's
  * table, and gives each slot the symbol that saves the most bytes at the starts of the tokens.
  */
-final class SymbolTrainer {
+public final class SymbolTrainer {
   private static final int ROUND_COUNT = 4;
 
   /** Rarer bytes would not recur, and the table would keep them after their row's deletion. */
@@ -20,7 +20,7 @@ final class SymbolTrainer {
 
   private SymbolTrainer() {}
 
-  static SymbolTable trainTable(byte[] sample, int length) {
+  public static SymbolTable trainTable(byte[] sample, int length) {
     var table = new SymbolTable(new long[SymbolTable.SLOT_COUNT]);
     for (int round = 0; round < ROUND_COUNT; round++) {
       long[] words = listTokenWords(table, sample, length);

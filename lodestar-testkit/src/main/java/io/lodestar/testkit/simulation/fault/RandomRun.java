@@ -136,6 +136,7 @@ public final class RandomRun {
     if (seed >= 35_000_000 && seed / 3 % 2 == 0) {
       kinds.add(FaultKind.LOOP_PAUSE);
     }
+    settings.put("wal.compression", Boolean.toString(seed >= 35_000_000 && seed / 5 % 2 == 0));
     if (pausesClients) {
       kinds.add(FaultKind.CLIENT_PAUSE);
     }
