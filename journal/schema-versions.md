@@ -31,6 +31,9 @@ A new type is one `TypeCodec` and one cell; a nested type is a sized cell. `ttl`
 ## What failed
 
 The model test found that the Python package read Parquet columns by name, and that `lookupRows` did not refresh its schema for an unknown name.
+It also hung a node: `TypeCodec` created its subclasses in its own initializer, and two shards deadlocked on their first writes. A holder class creates them now.
+
+Validation through a virtual call of the codec took about 62 ns instead of 55 for a row of 12 cells (best of 8 runs, busy machine). `Cells.validate` therefore keeps one switch.
 
 ## What remains
 

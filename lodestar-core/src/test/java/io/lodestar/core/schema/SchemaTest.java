@@ -71,4 +71,20 @@ class SchemaTest {
     assertThatThrownBy(() -> schema.withColumn(Column.parse("c INT NOT NULL")))
         .hasMessageContaining("cannot be NOT NULL");
   }
+
+  @Test
+  void storedFormOfAlteredSchemaKeepsFieldIds() {
+    String changes = "_rename a=b b=a, _widen b BIGINT, _drop a, a STRING";
+    Schema schema =
+        Schema.parse("id INT, a INT, b DATE", "id").withChanges(SchemaChange.parseList(changes));
+
+    Schema decoded = Json.decode(Json.encode(schema), Schema.class);
+
+    assertThat(SchemaChange.formatList(decoded.listChanges(3))).isEqualTo(changes);
+    assertThat(decoded.getId()).isEqualTo(schema.getId());
+    assertThat(decoded.getColumnIndexes()).containsExactly(0, 1, 6);
+    assertThat(decoded.getColumns())
+        .map(Column::toString)
+        .containsExactly("id INT NOT NULL", "b BIGINT", "a STRING");
+  }
 }

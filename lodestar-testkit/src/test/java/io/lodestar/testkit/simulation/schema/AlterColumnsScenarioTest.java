@@ -11,6 +11,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
@@ -164,6 +165,25 @@ class AlterColumnsScenarioTest {
     assertThat(scenario.awaitChange(fixed).after()).isEqualTo(Row.of("count", -7));
     assertThatThrownBy(() -> scenario.awaitChange(fixed))
         .hasMessageContaining("'count' was widened to BIGINT");
+  }
+
+  @Test
+  void readerWithFixedSchemaReadsFilesOfLaterVersion() {
+    StreamOptions options =
+        StreamOptions.DEFAULT
+            .withFixedSchema(outdated.getSchema())
+            .withColumns(List.of("a", "count", "ratio"))
+            .withPreferHistory(true);
+    Row row = Row.of("a", "first").withValue("count", -7).withValue("ratio", 0.1f);
+    write(row.withValue("id", 1));
+    scenario.alterColumns("_widen count BIGINT, _widen ratio DOUBLE, _rename a=b b=a, _drop note");
+    scenario.await(scenario.table.writeAsync(Write.update(KEY, Assignment.addValue("count", 1))));
+    // A restore tiers its source's changes.
+    scenario.await(scenario.admin.restoreTableAsync("copy", scenario.getName(), null, 0));
+
+    assertThat(scenario.readChanges(outdated, options))
+        .map(Change::after)
+        .containsExactly(row, row.withValue("count", -6));
   }
 
   @Test
