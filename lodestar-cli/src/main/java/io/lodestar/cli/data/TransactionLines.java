@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the transactions among the lines of {@code lodestar write}. */
 final class TransactionLines {
@@ -28,8 +29,8 @@ final class TransactionLines {
     tables.put(defaultTableName, defaultTable);
   }
 
-  /** Waits for the earlier lines on the same rows, and returns the fields of the result. */
-  CompletableFuture<Map<String, Object>> commitLine(byte[] json, RequestBuffer buffer) {
+  /** Waits for the earlier lines on the same rows, and submits the transaction. */
+  void commitLine(byte[] json, RequestBuffer buffer, CompletableFuture<@Nullable Object[]> result) {
     JsonTransaction transaction = JsonTransaction.parseLine(json, defaultTableName);
     List<TransactionCall.Operation> operations =
         JsonTransactions.bindOperations(
@@ -48,10 +49,13 @@ final class TransactionLines {
         break;
       }
     }
-    sequencer.awaitKeyedTurn(buffer, rows);
+    sequencer.awaitKeyedTurn(buffer, rows, result);
     String key = transaction.getIdempotencyKey();
-    return TransactionCall.commitTransaction(
-            client, operations, key == null ? null : KeyIdentity.ofOwnKey(key))
-        .thenApply(result -> JsonTransactions.describeResult(transaction.getTableNames(), result));
+    WriteLineResult.forwardFields(
+        TransactionCall.commitTransaction(
+                client, operations, key == null ? null : KeyIdentity.ofOwnKey(key))
+            .thenApply(
+                outcome -> JsonTransactions.describeResult(transaction.getTableNames(), outcome)),
+        result);
   }
 }

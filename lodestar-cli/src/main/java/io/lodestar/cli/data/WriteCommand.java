@@ -111,8 +111,7 @@ public final class WriteCommand implements Callable<Integer> {
           throw e;
         }
         byte[] line = Arrays.copyOfRange(json, offset, offset + length);
-        WriteLineResult.forwardFields(transactions.commitLine(line, buffer), result);
-        sequencer.recordWrite(result);
+        transactions.commitLine(line, buffer, result);
       }
     }
 
@@ -143,15 +142,16 @@ public final class WriteCommand implements Callable<Integer> {
                   .toByteArray());
       var callback = new WriteLineResult(table, parser.getReturningKey(), result);
       if (parsed.idempotencyKey() == null) {
-        sequencer.awaitUnkeyedTurn(buffer);
+        sequencer.awaitUnkeyedTurn(buffer, result);
         buffer.addWrite(parsed.operation(), callback);
       } else {
         byte[] write = parsed.operation().toByteArray();
         sequencer.awaitKeyedTurn(
-            buffer, WriteSequencer.listRows(table.getInfo().id(), parser.getSchema(), write));
+            buffer,
+            WriteSequencer.listRows(table.getInfo().id(), parser.getSchema(), write),
+            result);
         buffer.addIdempotentWrite(write, parsed.idempotencyKey(), callback);
       }
-      sequencer.recordWrite(result);
     }
 
     /** The line may repeat a write with an idempotency key from before a schema change. */

@@ -6,8 +6,9 @@ import io.lodestar.core.schema.Schema;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,19 +20,23 @@ import java.util.concurrent.CompletableFuture;
 final class WriteSequencer {
   record RowKey(int tableId, ByteBuffer key) {}
 
-  /** Bounds the memory of {@link #keyedRows}. */
+  /** Bounds the memory of {@link #keyedWritesByRow}. */
   private static final int MAX_KEYED_ROW_COUNT = 8192;
 
-  private final ArrayDeque<CompletableFuture<?>> incompleteWrites = new ArrayDeque<>();
+  private final ArrayDeque<CompletableFuture<?>> unkeyedWrites = new ArrayDeque<>();
 
-  /** The primary keys of the keyed writes since the last wait. Empty if those had no keys. */
-  private final Set<RowKey> keyedRows = new HashSet<>();
+  /** The last keyed write of each row, oldest first. It is empty while there are unkeyed writes. */
+  private final SequencedMap<RowKey, CompletableFuture<?>> keyedWritesByRow = new LinkedHashMap<>();
 
   /** Returns once a write without an idempotency key can be added to {@code buffer}. */
-  void awaitUnkeyedTurn(RequestBuffer buffer) {
-    if (!keyedRows.isEmpty()) {
-      awaitAllWrites(buffer);
+  void awaitUnkeyedTurn(RequestBuffer buffer, CompletableFuture<?> result) {
+    while (!keyedWritesByRow.isEmpty()) {
+      awaitWrite(buffer, keyedWritesByRow.pollFirstEntry().getValue());
     }
+    while (!unkeyedWrites.isEmpty() && unkeyedWrites.getFirst().isDone()) {
+      var unused = unkeyedWrites.removeFirst();
+    }
+    unkeyedWrites.addLast(result);
   }
 
   /** Returns the rows that an encoded write changes. */
@@ -49,27 +54,25 @@ final class WriteSequencer {
   }
 
   /** Returns once a transaction, or a write with an idempotency key, can change {@code rows}. */
-  void awaitKeyedTurn(RequestBuffer buffer, Set<RowKey> rows) {
-    if (keyedRows.isEmpty()
-        || keyedRows.size() >= MAX_KEYED_ROW_COUNT
-        || !Collections.disjoint(keyedRows, rows)) {
-      awaitAllWrites(buffer);
+  void awaitKeyedTurn(RequestBuffer buffer, Set<RowKey> rows, CompletableFuture<?> result) {
+    while (!unkeyedWrites.isEmpty()) {
+      awaitWrite(buffer, unkeyedWrites.removeFirst());
     }
-    keyedRows.addAll(rows);
+    while (keyedWritesByRow.size() >= MAX_KEYED_ROW_COUNT) {
+      awaitWrite(buffer, keyedWritesByRow.pollFirstEntry().getValue());
+    }
+    for (RowKey row : rows) {
+      CompletableFuture<?> previous = keyedWritesByRow.putLast(row, result);
+      if (previous != null && !previous.equals(result)) {
+        awaitWrite(buffer, previous);
+      }
+    }
   }
 
-  /** Records a write that has been added. */
-  void recordWrite(CompletableFuture<?> result) {
-    while (!incompleteWrites.isEmpty() && incompleteWrites.getFirst().isDone()) {
-      var unused = incompleteWrites.removeFirst();
+  private static void awaitWrite(RequestBuffer buffer, CompletableFuture<?> write) {
+    if (!write.isDone()) {
+      buffer.submit();
+      write.handle((_, _) -> null).join();
     }
-    incompleteWrites.addLast(result);
-  }
-
-  private void awaitAllWrites(RequestBuffer buffer) {
-    buffer.submit();
-    incompleteWrites.forEach(write -> write.handle((_, _) -> null).join());
-    incompleteWrites.clear();
-    keyedRows.clear();
   }
 }
