@@ -63,7 +63,7 @@ final class WriteSequencer {
     }
     for (RowKey row : rows) {
       CompletableFuture<?> previous = keyedWritesByRow.putLast(row, result);
-      if (previous != null && !previous.equals(result)) {
+      if (previous != null && previous != result) {
         awaitWrite(buffer, previous);
       }
     }

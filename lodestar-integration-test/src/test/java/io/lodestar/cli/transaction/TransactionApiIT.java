@@ -339,6 +339,11 @@ class TransactionApiIT {
     assertThat(changeCounts.getFirst()).isPositive().isEqualTo(changeCounts.getLast());
     assertThat(http.sendGet(1, "/v1/cut?tables=cut_left,absent").statusCode()).isEqualTo(404);
     assertThat(http.sendGet(1, "/v1/cut").statusCode()).isEqualTo(400);
+    assertThat(http.sendGet(1, "/v1/tables/cut_left/changes?buckets=0&to=0:999999999").body())
+        .contains("beyond");
+    assertThat(
+            http.sendGet(1, "/v1/tables/cut_left/changes?to=" + positions.getLast()).statusCode())
+        .isEqualTo(409);
   }
 
   private static CliRun runCommand(String... arguments) {

@@ -67,10 +67,7 @@ public record ChangeQuery(
     checkArgument(
         to == null || !(follow || from.equalsIgnoreCase("snapshot")),
         "a stream with an end position can neither follow nor start from a snapshot");
-    StreamEnd end = follow ? StreamEnd.NEVER : StreamEnd.CURRENT;
-    if (to != null) {
-      end = new StreamEnd.AtOffsets(Positions.parseOffsets(to, "a position"));
-    }
+    StreamEnd end = to != null ? parseEnd(table, to) : follow ? StreamEnd.NEVER : StreamEnd.CURRENT;
     List<Integer> selected =
         buckets != null
             ? buckets
@@ -126,6 +123,16 @@ public record ChangeQuery(
         throw e;
       }
     }
+  }
+
+  /** Refuses offsets beyond the end, for which the stream could wait forever. */
+  private static StreamEnd parseEnd(Table table, String text) {
+    TableContext context = getContext(table);
+    TablePosition position =
+        Positions.parseOffsets(text, "a position").bindToTable(table.getInfo());
+    position.getOffsets().keySet().forEach(table.getInfo()::checkBucket);
+    context.getClient().await(() -> PositionVerifier.verifyStart(context, position));
+    return new StreamEnd.AtOffsets(position);
   }
 
   private StreamStart parseStart(Table table) {
