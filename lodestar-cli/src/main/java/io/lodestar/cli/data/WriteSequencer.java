@@ -54,6 +54,7 @@ final class WriteSequencer {
   }
 
   /** Returns once a transaction, or a write with an idempotency key, can change {@code rows}. */
+  @SuppressWarnings("ReferenceEquality") // A line is added again after a refresh of the schema.
   void awaitKeyedTurn(RequestBuffer buffer, Set<RowKey> rows, CompletableFuture<?> result) {
     while (!unkeyedWrites.isEmpty()) {
       awaitWrite(buffer, unkeyedWrites.removeFirst());
