@@ -18,10 +18,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Commits transactions and finds cuts on the stock tables, through HTTP and the command line. */
 public final class TransactionEndpoints implements AutoCloseable {
+  /** A line has no error code. The last three arise while the command opens a further table. */
+  private static final Pattern UNAVAILABILITY =
+      Pattern.compile(
+          "timeout|timed out|nor a bucket's leader confirmed|cannot reach the controller|cannot connect to any");
+
   private final HttpClient http =
       ClientCredentials.createHttpClientBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -158,7 +164,7 @@ public final class TransactionEndpoints implements AutoCloseable {
           TransactionOutcome.ofFailedCondition(result.required("failed_op").asInt());
       case "unknown" -> TransactionOutcome.UNKNOWN;
       case "rejected" ->
-          error.contains("timeout") || error.contains("timed out")
+          UNAVAILABILITY.matcher(error).find()
               ? TransactionOutcome.UNAVAILABLE
               : parseOverflow(error);
       default -> throw new IllegalStateException("unexpected result " + result);
