@@ -9,7 +9,7 @@ The rule is that a test which is itself wrong is replaced by one as strict. Wher
 |---|---|---|
 | `IndexStallScenarioTest` | A limit for each write replaced the total of 4 s | It has both, and passes. |
 | `RequestScenarioTest.lookupsAfterTransferToSlowDiskAreCurrent` | A transfer to a slow disk had five attempts | No attempt is repeated. If the disk is slow from the start, another node may rightly win, so that case checks only the lookups. If it slows down once the target asks for votes, the target must lead. |
-| The simulator's comparison of indexes | It waited up to 4 s more, for a slow disk's running tasks | The fault was the simulator's: a recovered disk kept those tasks slow. They now end at the normal speed, and the wait is gone. |
+| The simulator's comparison of indexes | It waited up to 4 s more, for a slow disk's running tasks | The fault was the simulator's: a recovered disk kept those tasks slow. The final check now first gives them the normal speed, and the wait is gone. Doing so at every recovery broke a test that needs a hanging task, and shortened the stalls of others. |
 | `StatusPageIT`'s history lag | The node stopped gracefully before it was killed | `showsNoExactHistoryLagAfterKillOfAllNodes` kills it unflushed. Such a node may not know any commit index, so it must show a lower bound or "unknown". |
 | `UnsafeOptionsIT`'s expiring order | The order could miss the sink | Those plans are refused, and the tests assert the refusal, which depends on no clock. |
 | The model-based test's Iceberg Java reader | It drew no filter on floating-point numbers or UUIDs | It omits only what the library defines otherwise than SQL: comparisons with NaN and zero, the order of UUIDs, and nulls in comparisons. A run with 25 times the usual number of such reads passed. |
@@ -19,7 +19,7 @@ The rule is that a test which is itself wrong is replaced by one as strict. Wher
 | The same, in the simulator | They were excused from the start of the run to its final check | Only for attempts that overlap the fault or start within 3 s of its end |
 | `HttpRepetitionIT` | The repetition of a truncated write was no longer tested | The precise form is refused, before and after the truncated one, whose key keeps its result. Release 0.3.0 accepted it as a repetition, only for programs of 0.2.0. |
 | Flink's `QueryRun` | Any refusal could remove any feature of the query, and one planner fault was skipped by its message | A refusal must be one that the manual lists for a feature of that query. Each planner fault must recur with another connector. |
-| `UnsafeOptionsIT.savepointNeedsTheEarlierColumnsOfItsSink` | It accepted any of three failures | Each case names its own, and the refused job must leave the table unchanged although a delete is waiting. |
+| `UnsafeOptionsIT.savepointNeedsTheEarlierColumnsOfItsSink` | It accepted any of three failures | Each case names its own, and the refused job must leave the table unchanged although a delete is waiting. One case has two, since Flink's materializer and the sink both refuse; expecting only the sink's failed under load. |
 | `RetractionIT.checkUpdatesThatOvertakeRetractions` | It slept 1.5 s for the overtaking rows | It waits until the materializer's counter shows every row that the joins sent. |
 | `KafkaFaultIT` | It waited for the gateways' new epoch before the group's consumer started | It checks the epoch afterwards, so the consumer can meet outdated metadata. |
 | `SharedChannelScenarioTest` | It allowed three more connections than nodes, for control calls | It counts only data connections, and requires exactly one for each node. |

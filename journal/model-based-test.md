@@ -21,7 +21,7 @@ faults, but used a few schemas and one time zone, and often compared one reader 
 A group took 660 CPU seconds in a fresh JVM: 322 in the test, whose JIT compiler ran for 153 s, and 276 in the servers. The 12 seeds
 of `bin/test` therefore run without the optimizing compiler. With Spark they took 107 s, on 32 cores with a load of about 50.
 
-On 8 busy cores they took 97 s. A failed run of 8 minutes had [waited five of them for Flink's slots](bugs/flink-collect-sink-stops-task-manager.md).
+On 8 busy cores they took 97 s, and beside all other modules' tests five minutes. One run of 8 minutes had [lost its task manager](bugs/flink-collect-sink-stops-task-manager.md).
 The readers were idle for about 17 s while they waited for Spark before Flink's steps, so those steps now follow each seed's others directly, except in the locale that Flink cannot use.
 
 ## With fixes reverted

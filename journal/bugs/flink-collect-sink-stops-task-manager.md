@@ -1,6 +1,6 @@
 # Cancelling a query stopped the model-based test's task manager
 
-**Symptom.** Once, on a loaded machine, `RandomTablesIT` failed after 8 minutes instead of passing after about 2. One job lost its slots, and a later one
+**Symptom.** Once, on a loaded machine, `RandomTablesIT` failed after 8 minutes. One job lost its slots, and a later one
 got `NoResourceAvailableException`. Neither failure named a reason.
 
 **Cause.** The fault is Flink 2.3's own. Its collect sink, which returns a `SELECT`'s rows, throws a `NullPointerException` from `close` if the task is cancelled before the sink was opened.

@@ -808,15 +808,20 @@ class UnsafeOptionsIT {
     checkEditRefused(statement.formatted(2), statement.formatted(3), Map.of());
   }
 
-  /** The first statement gains a projection, and the second's materializer a field. */
+  /**
+   * The first statement gains a projection, and the second's materializer a field. That operator
+   * and the sink both refuse their state, and Flink reports whichever task fails first.
+   */
   @ParameterizedTest
   @CsvSource(
-      delimiter = '|',
+      delimiter = ';',
       value = {
-        "id, sku FROM orders | " + FlinkCluster.UNMAPPED_STATE,
-        "sku, id FROM orders ON CONFLICT DO DEDUPLICATE | " + EDITED_PLAN
+        "id, sku FROM orders; " + FlinkCluster.UNMAPPED_STATE,
+        "sku, id FROM orders ON CONFLICT DO DEDUPLICATE; "
+            + EDITED_PLAN
+            + "|StateMigrationException: For heap backends, the new state serializer"
       })
-  void savepointNeedsTheEarlierColumnsOfItsSink(String query, String expectedMessage) {
+  void savepointNeedsTheEarlierColumnsOfItsSink(String query, String expectedPattern) {
     String statement =
         "INSERT INTO %s /*+ OPTIONS('sink.delete-mode' = 'row') */ (id, sku) SELECT " + query;
     JobID job = submitStatement(statement.formatted(sink.getInfo().name()), Map.of());
@@ -834,7 +839,7 @@ class UnsafeOptionsIT {
     assertThat(
             flink.waitForFailure(
                 () -> submitStatement(statement.formatted(sink.getInfo().name()), settings)))
-        .contains(expectedMessage);
+        .containsPattern(expectedPattern);
     assertThat(cluster.scanRows(sink.getInfo().name())).isEqualTo(stoppedRows);
 
     TableEnvironment environment = createEnvironment(settings);

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.NoSuchElementException;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,7 +40,6 @@ class IndexCopyIT {
   private static final int HOT_KEY_COUNT = 20;
   private static final int RECEIVER_ID = 3;
   private static final int STOPPED_ID = 2;
-  private static final String BODY = "x".repeat(4000);
   private static final NumericField<Long> ID = Field.ofLong("id");
   private static final NumericField<Long> STOCK = Field.ofLong("stock");
   private static final Field<String> NOTE = Field.ofString("note");
@@ -66,7 +66,7 @@ class IndexCopyIT {
           table,
           0,
           ROW_COUNT,
-          id -> Write.upsert(Row.of(ID, id).withValue(STOCK, 0L).withValue(NOTE, BODY)));
+          id -> Write.upsert(Row.of(ID, id).withValue(STOCK, 0L).withValue(NOTE, createNote(id))));
       // Under the load, a WAL holds seconds of untiered changes, which would hide this.
       waitForMetrics(
           "the WALs have dropped the inserts",
@@ -128,12 +128,17 @@ class IndexCopyIT {
       for (long id = 0; id < HOT_KEY_COUNT; id++) {
         Row row = table.lookupRow(Row.of(ID, id)).orElseThrow().row();
         assertThat(row.getValue(STOCK)).isEqualTo(roundCount.get());
-        assertThat(row.getValue(NOTE)).isEqualTo(BODY);
+        assertThat(row.getValue(NOTE)).isEqualTo(createNote(id));
       }
       CliRun audit = cluster.runCommand("audit", "items");
       assertThat(audit.exitCode()).as(audit.out()).isZero();
       assertThat(audit.getField("status")).hasSizeGreaterThanOrEqualTo(3).containsOnly("equal");
     }
+  }
+
+  /** Returns 4,000 random characters, so that compression leaves the index large. */
+  private static String createNote(long id) {
+    return new String(new Random(id).ints(4000, ' ', '~').toArray(), 0, 4000);
   }
 
   private static void writeRows(

@@ -72,9 +72,13 @@ public final class SimulatedHost {
     return sentByteCount;
   }
 
-  /** Also ends the delay of the tasks that are running. */
+  /** Running tasks keep their duration. */
   public void resetIoLatency() {
     setIoLatency(DEFAULT_IO_LATENCY);
+  }
+
+  /** Gives the running tasks that started on a slow disk a new duration, at the current latency. */
+  public void rescheduleSlowTasks() {
     recoveryListeners.forEach(Runnable::run);
     recoveryListeners.clear();
   }
@@ -83,7 +87,7 @@ public final class SimulatedHost {
     return random.nextLong(maxIoNanos / 4, maxIoNanos);
   }
 
-  /** Runs {@code listener} when the disk recovers, if it is slow now. */
+  /** Runs {@code listener} at the next {@link #rescheduleSlowTasks}, if the disk is slow now. */
   void addRecoveryListener(Runnable listener) {
     if (maxIoNanos > DEFAULT_IO_LATENCY.toNanos()) {
       recoveryListeners.add(listener);

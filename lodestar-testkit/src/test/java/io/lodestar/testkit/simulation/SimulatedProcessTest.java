@@ -14,12 +14,28 @@ class SimulatedProcessTest {
   private int completedCount;
 
   @Test
-  void runningAndQueuedTasksSpeedUpOnceTheDiskHasRecovered() {
+  void queuedTasksSpeedUpOnceTheDiskHasRecovered() {
+    process.getHost().setIoLatency(LATENCY);
+    submitTasks(30);
+    process.getHost().resetIoLatency();
+    simulation.runFor(LATENCY.plusMillis(100));
+
+    assertThat(completedCount).isEqualTo(30);
+  }
+
+  @Test
+  void runningTasksSpeedUpOnlyWhenTheyAreRescheduledAndRunOnce() {
     process.getHost().setIoLatency(LATENCY);
     submitTasks(30);
     process.getHost().resetIoLatency();
     simulation.runFor(Duration.ofMillis(100));
+    assertThat(completedCount).isZero();
 
+    process.getHost().rescheduleSlowTasks();
+
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(completedCount).isEqualTo(30);
+    simulation.runFor(LATENCY);
     assertThat(completedCount).isEqualTo(30);
   }
 

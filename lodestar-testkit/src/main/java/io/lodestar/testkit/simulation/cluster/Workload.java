@@ -211,6 +211,8 @@ public final class Workload {
    * to every reader and publish it in history, and each replica's index must equal the replay.
    */
   public void verify() {
+    // The faults have ended, but a task that began on a slow disk could take seconds more.
+    cluster.getNodes().forEach(node -> node.getHost().rescheduleSlowTasks());
     cluster.pollUntil(
         "all requests have completed",
         () ->
