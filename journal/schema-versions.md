@@ -24,6 +24,18 @@ Indexes have gaps, so callers iterate `getColumnIndexes()`. Dense indexes with a
 - **A renamed table keeps its old registration in the blob store.** A backup saves markers before names, so its head can still have the old name. A head is found only under its own name.
 - **The replica count is only a definition.** The repair planner already moves a group to its size.
 
+## Measurement
+
+One run on a busy machine: 4,000 buckets, 100,000 rows, three nodes and the client on eight cores, 5,000 writes and 5,000 lookups a second, and a live stream. No request failed, and the stream and two scans had all 615,411 increments.
+
+| Change | The call | Highest latency until 4 s later |
+|---|---|---|
+| None | | 48 to 80 ms |
+| Widen, swap names, drop | 0.49, 0.42, 0.25 s | 255, 149, 152 ms |
+| Rename the table | 0.17 s | 64 ms |
+| 3 to 2 replicas, which removed about 18 replicas a second | 0.10 s | 407 ms, later 944 ms |
+| 1 to 3 replicas, in a second run | 0.05 s | 616 ms |
+
 ## What fits later
 
 A new type is one `TypeCodec` and one cell; a nested type is a sized cell. `ttl` and the erasure of a dropped column are further kinds of `SchemaChange`: merges and compactions can set its cells to null, because no reader or audit depends on them.
