@@ -61,6 +61,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Returning the row of a write](returning.md)
 - [How a stored row identifies its schema](schema-versions.md)
 - [Transactions in the client, over HTTP and in the checks](transaction-interfaces.md)
+- [Two-phase commit between buckets, and cuts](transactions.md)
 
 ## The index and the disk
 

@@ -2,6 +2,7 @@
 
 Patches had not lowered the number of open bugs, so 0.4.0 ends each kind by one rule. This file gives the outcome of every bug that the README of 0.3.0 listed.
 Each was checked against the tests: the named test exists, asserts that outcome, and is marked as an expected failure only if the bug is open. A bug with several cases counts under its main one, and its note names the rest.
+Bugs that were found later are in the [known issues](../docs/reference/known-issues.md).
 
 | Outcome | Bugs |
 |---|---|
