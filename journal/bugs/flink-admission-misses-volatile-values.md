@@ -2,7 +2,7 @@
 
 Status: fixed. Neither admission was released.
 
-**Found** by an independent tester (a model), who submitted 36 queries to separate processes, most of them with a volatile value, then inserted 200 rows and deleted them all.
+**Found** by an independent tester (a model), who submitted 37 queries to separate processes, most of them with a volatile value, then inserted 200 rows and deleted them all.
 
 | Admitted plan | Rows that stayed |
 |---|---|
