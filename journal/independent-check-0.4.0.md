@@ -18,7 +18,7 @@ so they show correctness at a few thousand requests a second, and no timing. Its
 |---|---|---|
 | P1, P2, P3, P5, P6; the order of a client's writes | Mixed load, and `bin/check-promises local` | Held |
 | P4: history equals the replay, and catches up | The same, with `audit` at the end | Held |
-| `UNAVAILABLE` means that a write has no effect | Over 400,000 such results in the mixed load | Held |
+| `UNAVAILABLE` means that a write has no effect | Over 500,000 such results in the mixed load | Held |
 | A lookup sees no part of a batch | Two threads on the row cache | [Broken, fixed](bugs/lookup-sees-intermediate-row-of-batch.md) |
 | Rack-local streams have the same changes and positions | Mixed load | Held |
 | A position resumes exactly or fails; commits are fenced | Mixed load, also with a lost majority that took 2,858 acknowledged writes with it | Held |
@@ -39,7 +39,16 @@ so they show correctness at a few thousand requests a second, and no timing. Its
 | P7, P8: transactions are atomic and apply once; a cut has each whole, and every earlier acknowledgment | Transfers | Held |
 | A declared loss without a plan loses nothing | Transfers | It left transactions in doubt. Two causes are fixed, and [one is open](bugs/election-discards-proof-of-epoch.md). |
 
-RUNS
+| Runs | Result |
+|---|---|
+| Eight of the mixed load, with 9,000 to 290,000 changes each. The last two had compressed WAL entries. | No violation but the stopped Kafka consumer |
+| Six of transfers | Three had no violation. In two, transactions in doubt blocked the final check. In one the harness gave up a declared loss, whose plan kept changing under the faults. |
+| `bin/check-promises local`, seed 101 on `14f452bc`, and seed 102 on `8983adcf` and just after `4f549162` | None for seed 101. Seed 102 had one in both runs: a declared loss stopped the Kafka follower. |
+| 3,000 simulator seeds from 41,000,000 on `9b801fff` | All pass |
+| 2,000 from 31,000,000, and at least 2,000 of transactions from 42,000,000, on `14f452bc` | Seven did not release their credit. A leak on the network thread was fixed afterwards. |
+| 2,000 of transactions on `2af41b1b`, and 1,500 from 50,000,000 just before `adb92395` | All pass. Until that commit, the transaction runs had taken the seeds that pause single loops. |
+
+The last batch of seeds was stopped before it reported, so none covers the compressed WAL.
 
 Not checked: `demo`, a reset of the key horizon, the send window on a limited link, how soon a slow node is detected, bulk loads, the type `JSON`, `returning`, Spark's jar, and Kafka with tokens.
 
