@@ -240,11 +240,14 @@ public final class Admin {
   }
 
   public CompletableFuture<TableInfo> alterColumnsAsync(String table, SchemaChange change) {
+    Map<UUID, Integer> schemaIds = context.getOpenSchemaIds();
     return context.failOnClose(
         changeTable(
                 AdminRpcs.ALTER_COLUMNS,
                 table,
-                (id, uuid, version) -> new AdminRpcs.AlterColumns(id, table, uuid, version, change))
+                (id, uuid, version) ->
+                    new AdminRpcs.AlterColumns(
+                        id, table, uuid, version, change, schemaIds.getOrDefault(uuid, 0)))
             .thenApplyAsync(context::updateTableInfo, context.getLoop())
             .thenCompose(
                 altered ->

@@ -125,9 +125,25 @@ public final class AdminRpcs {
   /** {@code purge} deletes the history too, instead of keeping it for a restore. */
   public record DropTable(UUID requestId, String table, UUID tableUuid, boolean purge) {}
 
-  /** {@code baseVersion} is ignored for an added column, which refers to no existing one. */
+  /**
+   * Applies one schema change.
+   *
+   * @param baseVersion ignored for an added column, which refers to no existing one
+   * @param knownSchemaId the schema that the client knew before the call, or 0. If the table still
+   *     has it, no change overlaps the call, which a restarted controller cannot otherwise tell.
+   */
   public record AlterColumns(
-      UUID requestId, String table, UUID tableUuid, long baseVersion, SchemaChange change) {}
+      UUID requestId,
+      String table,
+      UUID tableUuid,
+      long baseVersion,
+      SchemaChange change,
+      int knownSchemaId) {
+    public AlterColumns(
+        UUID requestId, String table, UUID tableUuid, long baseVersion, SchemaChange change) {
+      this(requestId, table, tableUuid, baseVersion, change, 0);
+    }
+  }
 
   public record RenameTable(
       UUID requestId, String table, UUID tableUuid, long baseVersion, String newName) {}

@@ -136,15 +136,30 @@ final class TableAdmin {
 
   CompletableFuture<TableInfo> alterColumns(AdminRpcs.AlterColumns request) {
     checkArgument(request.change() != null, "the request has no change");
+    boolean isAddition = request.change() instanceof SchemaChange.AddColumn;
+    boolean isSchemaKnown =
+        !isAddition
+            && leadership.getMetadata().listLiveTables().stream()
+                .anyMatch(
+                    table ->
+                        table.uuid().equals(request.tableUuid())
+                            && table.schema().getId() == request.knownSchemaId());
     return updateTable(
         new AdminRequest(
             request.requestId(),
             ChangeVersions.getColumnsSubject(request.tableUuid()),
-            request.change() instanceof SchemaChange.AddColumn
-                ? AdminRequest.ANY_VERSION
-                : request.baseVersion()),
+            isAddition || isSchemaKnown ? AdminRequest.ANY_VERSION : request.baseVersion()),
         editor -> getLiveTable(editor, request.table(), request.tableUuid()),
-        table -> table.withSchema(table.schema().withChanges(List.of(request.change()))));
+        table -> {
+          // An earlier edit may have been queued.
+          if (isSchemaKnown && table.schema().getId() != request.knownSchemaId()) {
+            throw new RpcException(
+                RpcError.FAILED_PRECONDITION,
+                "another call has changed the columns of table '%s' since this call began"
+                    .formatted(table.name()));
+          }
+          return table.withSchema(table.schema().withChanges(List.of(request.change())));
+        });
   }
 
   CompletableFuture<TableInfo> renameTable(AdminRpcs.RenameTable request) {

@@ -22,6 +22,7 @@ import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.parquet.FileOpener;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -192,6 +193,13 @@ public final class ClientContext {
       table.getDefinition().updateInfo(info);
     }
     return info;
+  }
+
+  /** Returns the schema ids of the tables that are open now, by UUID. On any thread. */
+  public Map<UUID, Integer> getOpenSchemaIds() {
+    Map<UUID, Integer> schemaIds = new HashMap<>();
+    tables.forEach((uuid, table) -> schemaIds.put(uuid, table.getInfo().schema().getId()));
+    return schemaIds;
   }
 
   /** Returns the UUIDs of the tables that are open now. It may be called on any thread. */

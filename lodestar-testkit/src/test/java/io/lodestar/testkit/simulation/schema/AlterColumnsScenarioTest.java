@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.client.Admin;
 import io.lodestar.client.Assignment;
 import io.lodestar.client.Guard;
 import io.lodestar.client.Lodestar;
@@ -15,11 +16,13 @@ import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.testkit.TimedKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -184,6 +187,26 @@ class AlterColumnsScenarioTest {
     assertThat(scenario.readChanges(outdated, options))
         .map(Change::after)
         .containsExactly(row, row.withValue("count", -6));
+  }
+
+  @Test
+  void changeDuringControllerRestartNeedsTheCurrentSchema() {
+    Lodestar client = scenario.startClient();
+    scenario.await(client.openTableAsync(scenario.getName()));
+    Admin uninformed = client.getAdmin();
+    scenario.alterColumns("_widen count BIGINT");
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> scenario.cluster.getNode(nodeId).kill());
+    var refused = uninformed.alterColumnsAsync(scenario.getName(), SchemaChange.parse("_drop a"));
+    var accepted =
+        scenario.admin.alterColumnsAsync(scenario.getName(), SchemaChange.parse("_drop b"));
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> scenario.cluster.getNode(nodeId).start());
+
+    assertThatThrownBy(() -> scenario.await(refused)).hasMessageContaining("another call");
+    assertThat(scenario.await(accepted).schema().getColumns())
+        .map(Column::name)
+        .contains("a")
+        .doesNotContain("b");
   }
 
   @Test
