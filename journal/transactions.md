@@ -59,6 +59,7 @@ After such a loss only at-most-once, the guards and liveness are checked.
 | 6,000 | About `d15b99b4`, half with cuts | 3 | The test read the tables while an undecided transaction of a killed client was still being retried. It now waits for those too. |
 | 6,000 | `36b68687` | 1 | A lookup's credit leaked on the network thread, outside this code |
 | 20,000 | `3b2d5896` | 5 | Four had the same leak, and one the bug below |
+| 3,000 | `271de6ac`, with all of the fixes | 0 | |
 
 **An operator's commit applied a part twice** (seed 40116342). The runbook said to commit a transaction in doubt if any bucket had applied its part. But a delayed copy of a prepare can arrive after its own bucket's release, while
 another bucket still has its offset. A coordinator is safe from that, since its commit names the prepare's log index; the operator had lost those with the decision. A commit now carries a digest of all indexes. With it the command proves the outcome
