@@ -77,6 +77,25 @@ Each further consumer costs about 0.3 µs per change, for two copies and the soc
 The envelopes, with two images and 863 B, reach 183,000 to 201,000 for one consumer and 85,000 to 104,000 for ten, so they only touch the targets. Every write of this benchmark changes every column. With partial updates, copying the JSON of
 unchanged cells from one image to the other should save much of the second image; it is not built.
 
+### The envelopes
+
+A profile of the envelopes put 55% of the gateway's CPU time in the topic's one encoding thread, and most of that in Jackson and `Instant.toString`. So the second writer was built after all, with direct formatting
+of decimals and timestamps too. `CellJsonTest` compares it with the first. These runs had a load average of 50 to 70 on 32 cores, were not alternated, and are too noisy to rank the last three rows:
+
+| Changes per CPU second, in two runs | One consumer | Ten | Backfill | Collector's pauses: median, 90th percentile, longest |
+|---|---|---|---|---|
+| Jackson, G1 | 140,000; 197,000 | 92,000; 125,000 | 131,000 | Not logged; up to 68 ms in a sample |
+| `CellJson`, G1, twice | 164,000; 294,000; 173,000; 172,000 | 128,000; 127,000; 119,000; 107,000 | 182,000; 138,000 | 17, 38, 145 ms |
+| `CellJson`, G1 with a young generation of 64 MiB and no survivors | 239,000; 207,000 | 102,000; 108,000 | 145,000 | 10, 30, 238 ms |
+| `CellJson`, ZGC | 185,000; 228,000 | 112,000; 102,000 | 154,000 | 0.03, 0.04, 0.4 ms |
+
+The delay has another cause. Every batch survives in the cache, so G1 copies 86 MB for each second in its pauses, and they alone reach the bound of 50 ms. The gateway now uses ZGC. With it, one consumer was 21 to 22 ms behind a native reader at the median and
+18 ms at the 99th percentile. Ten were 57 to 70 ms and 68 to 120 ms behind, sharing eight overloaded cores with the node and the writer. Large arrays that G1 never copies were rejected: one waiting fetch could retain a whole array.
+
+`--metrics` is off by default only because no port suits several gateways on one host. The counters always run, once per request or batch.
+
+### Many consumers
+
 500 consumers in 10 groups read a million changes in 4,000 partitions through a gateway with 512 MiB, of which 190 MiB stayed in use. The first attempt failed: that heap allowed 512 connections, and a member opens three.
 
 ## Against a real broker

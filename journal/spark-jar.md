@@ -25,6 +25,8 @@ The SQL of every view is wrapped in a filter that calls an unknown function, who
 A `FileIO` returns the bytes of a footer or a column chunk only after verifying their CRC-32, which covers page headers and the pages of old releases. It buffers one chunk, of at most about 8 MiB.
 A filter on a dictionary therefore reads its whole chunk. Manifests from before 0.3.0 have no checksum, so no reader can verify them.
 
+On 3 million rows in local files, a query of three columns took 1.76–1.88 CPU seconds with the jar and 1.73–2.08 without, in six alternating rounds on a busy machine. S3 was not measured.
+
 ## Streams
 
 A wrapper of Iceberg's stream does not delegate `prepareForTriggerAvailableNow`. It notes the current commit, and starts no batch beyond it. The last batch can hold later commits.

@@ -13,10 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.GroupState;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -96,6 +99,51 @@ class KafkaClientsIT {
   }
 
   @Test
+  void groupMissesNoChangeWhenOneMemberIsKilledAndAnotherPaused() throws Exception {
+    List<String> command =
+        createJavaCommand(
+            List.of(),
+            PrintingConsumer.class.getName(),
+            List.of(fixture.getBootstrapServers(), "items.changes", "workers"));
+    List<Process> members = new ArrayList<>();
+    items.startWriting();
+    try (var admin = fixture.newAdmin()) {
+      for (int index = 0; index < 3; index++) {
+        members.add(startProcess("member-" + index, command));
+      }
+      waitForMembers(admin, 3);
+      members.get(0).destroyForcibly().waitFor();
+      runProcess(List.of("sh", "-c", "kill -STOP " + members.get(1).pid()));
+      long faultNanos = System.nanoTime();
+      waitForMembers(admin, 1);
+      System.out.printf(
+          "one member has all partitions after %d ms%n",
+          (System.nanoTime() - faultNanos) / 1_000_000);
+      runProcess(List.of("sh", "-c", "kill -CONT " + members.get(1).pid()));
+      waitForMembers(admin, 2);
+      items.stopWriting();
+      waitForCommits(Map.of("workers", members.get(2)));
+    } finally {
+      items.stopWriting();
+      members.forEach(Process::destroyForcibly);
+    }
+
+    List<ReceivedRecord> records = new ArrayList<>();
+    for (int index = 0; index < members.size(); index++) {
+      // A kill can cut the last line, also within a character.
+      String output = new String(Files.readAllBytes(directory.resolve("member-" + index)), UTF_8);
+      records.addAll(parseRecords(output.substring(0, output.lastIndexOf('\n') + 1)));
+    }
+    assertChanges(
+        "items.changes",
+        records.stream()
+            .distinct()
+            .sorted(Comparator.comparingLong(ReceivedRecord::offset))
+            .toList(),
+        fixture.listChanges("items"));
+  }
+
+  @Test
   void kcatReadsRowsAndTombstonesUpToTheEnd() throws Exception {
     items.writeChanges(50);
 
@@ -120,6 +168,25 @@ class KafkaClientsIT {
     assertThat(runTool(groupCommand, "--group tool --describe").lines())
         .filteredOn(line -> line.matches("tool +items +\\d+ +\\d+ +\\d+ +2 .*"))
         .hasSize(BUCKET_COUNT);
+  }
+
+  private static void waitForMembers(Admin admin, int memberCount) {
+    Polling.waitUntil(
+        memberCount + " members share the partitions",
+        TIMEOUT,
+        () ->
+            admin
+                .describeConsumerGroups(List.of("workers"))
+                .describedGroups()
+                .get("workers")
+                .toCompletionStage()
+                .handle(
+                    (group, _) ->
+                        group != null
+                            && group.groupState() == GroupState.STABLE
+                            && group.members().size() == memberCount)
+                .toCompletableFuture()
+                .join());
   }
 
   private static void waitForCommits(Map<String, Process> processes) {
