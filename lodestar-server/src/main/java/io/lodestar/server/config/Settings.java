@@ -157,7 +157,7 @@ public final class Settings {
           "shards.pinned",
           SettingType.BOOLEAN,
           "true",
-          "Whether each network thread, or without those each shard, gets a core to itself, and background work runs only on idle cores until it falls behind. It needs Linux, no CPU quota, and as many other cores. Turn it off if the node shares its cores with other processes.");
+          "Whether each shard and each network thread gets a core to itself, and background work runs only on idle cores until it is overdue. It needs Linux, no CPU quota, and a quarter of the cores left for other threads. Turn it off if the node shares its cores with other processes.");
 
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       define(

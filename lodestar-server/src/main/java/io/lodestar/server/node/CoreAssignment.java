@@ -6,34 +6,32 @@ import io.lodestar.storage.disk.SystemCalls;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reserves a core for each loop that owns clients' sockets, on which it never waits for a time
- * slice to end. The rest of that core is for threads that always yield to it, and for work so far
- * behind that requests are about to wait for it. See journal/thread-scheduling.md.
- *
- * @param loopPrefix followed by an index, it names the loops that get {@code reservedCores}
+ * Gives each network thread and each shard a core, on which it never waits for a time slice to end.
+ * The rest of those cores is for threads that always yield, and for work so far behind that
+ * requests are about to wait for it. See journal/thread-scheduling.md.
  */
-record CoreAssignment(String loopPrefix, List<Integer> reservedCores, List<Integer> otherCores) {
+record CoreAssignment(
+    List<Integer> networkCores, List<Integer> shardCores, List<Integer> otherCores) {
   static final String SHARD_LOOP_PREFIX = "shard-";
   static final String NETWORK_LOOP_PREFIX = "network-";
 
   private static final Logger LOG = LoggerFactory.getLogger(CoreAssignment.class);
-  private static final CoreAssignment UNPINNED = new CoreAssignment("", List.of(), List.of());
+  private static final CoreAssignment UNPINNED =
+      new CoreAssignment(List.of(), List.of(), List.of());
 
   static CoreAssignment choose(ServerConfig config) {
-    int networkThreadCount = config.get(Settings.NETWORK_THREAD_COUNT);
     return config.get(Settings.SHARDS_PINNED)
             && !config.get(Settings.WORKER)
             && SystemCalls.IS_SUPPORTED
         ? divide(
             sortByInterrupts(CpuAffinity.readAllowedCores(), DeviceInterrupts.readCounts()),
             config.getMachine().coreCount(),
-            networkThreadCount > 0 ? NETWORK_LOOP_PREFIX : SHARD_LOOP_PREFIX,
-            networkThreadCount > 0 ? networkThreadCount : config.get(Settings.SHARD_COUNT))
+            config.get(Settings.NETWORK_THREAD_COUNT),
+            config.get(Settings.SHARD_COUNT))
         : UNPINNED;
   }
 
@@ -45,40 +43,45 @@ record CoreAssignment(String loopPrefix, List<Integer> reservedCores, List<Integ
   }
 
   /**
-   * The loops get the last cores. A {@code usableCoreCount} below the allowed cores is a quota:
-   * other processes share them.
+   * The loops get the last cores, if that leaves a quarter. A {@code usableCoreCount} below the
+   * allowed cores is a quota: other processes share them.
    */
   static CoreAssignment divide(
-      List<Integer> allowedCores, int usableCoreCount, String loopPrefix, int loopCount) {
-    int otherCount = allowedCores.size() - loopCount;
-    return usableCoreCount != allowedCores.size() || otherCount < loopCount
+      List<Integer> allowedCores, int usableCoreCount, int networkThreadCount, int shardCount) {
+    int coreCount = allowedCores.size();
+    int otherCount = coreCount - networkThreadCount - shardCount;
+    return usableCoreCount != coreCount || 4 * otherCount < coreCount
         ? UNPINNED
         : new CoreAssignment(
-            loopPrefix,
-            allowedCores.subList(otherCount, allowedCores.size()),
+            allowedCores.subList(otherCount + shardCount, coreCount),
+            allowedCores.subList(otherCount, otherCount + shardCount),
             allowedCores.subList(0, otherCount));
   }
 
   boolean isPinned() {
-    return !reservedCores.isEmpty();
+    return !shardCores.isEmpty();
   }
 
-  /** Moves the existing threads off the reserved cores. */
+  /**
+   * Moves the existing threads off the network threads' cores, and the JVM's own off the shards'
+   * too. HTTP may use the shards' cores, since one core would halve its rate.
+   */
   void pinProcess() {
-    if (isPinned() && CpuAffinity.pinProcess(otherCores)) {
-      LOG.info("The cores {} are reserved for the threads {}*", reservedCores, loopPrefix);
+    List<Integer> cores =
+        networkCores.isEmpty() ? otherCores : concatCores(List.of(otherCores, shardCores));
+    if (isPinned() && CpuAffinity.pinProcess(cores)) {
+      LOG.info("Shards run on the cores {}, and network threads on {}", shardCores, networkCores);
+      for (String namePrefix : List.of("Shenandoah", "C1 Compiler", "C2 Compiler")) {
+        ThreadClass.listThreadIds(namePrefix).forEach(id -> CpuAffinity.pinThread(id, otherCores));
+      }
       // A failover invalidates compiled code, whose recompilation would take the other cores.
       ThreadClass.BACKLOGGED.assignToThreads("C2 Compiler");
     }
   }
 
   void pinLoopThread(String loopName) {
-    if (isPinned() && loopName.startsWith(loopPrefix)) {
-      int index = Integer.parseInt(loopName.substring(loopPrefix.length()));
-      if (index < reservedCores.size()) {
-        CpuAffinity.pinCurrentThread(List.of(reservedCores.get(index)));
-      }
-    }
+    pinToIndexedCore(loopName, SHARD_LOOP_PREFIX, shardCores);
+    pinToIndexedCore(loopName, NETWORK_LOOP_PREFIX, networkCores);
   }
 
   /** A thread would otherwise inherit the cores of the one that has started it. */
@@ -86,8 +89,21 @@ record CoreAssignment(String loopPrefix, List<Integer> reservedCores, List<Integ
     if (isPinned()) {
       CpuAffinity.pinCurrentThread(
           threadClass == ThreadClass.IDLE || threadClass == ThreadClass.OVERDUE
-              ? Stream.concat(otherCores.stream(), reservedCores.stream()).toList()
+              ? concatCores(List.of(otherCores, shardCores, networkCores))
               : otherCores);
     }
+  }
+
+  private static void pinToIndexedCore(String loopName, String prefix, List<Integer> cores) {
+    if (loopName.startsWith(prefix)) {
+      int index = Integer.parseInt(loopName.substring(prefix.length()));
+      if (index < cores.size()) {
+        CpuAffinity.pinCurrentThread(List.of(cores.get(index)));
+      }
+    }
+  }
+
+  private static List<Integer> concatCores(List<List<Integer>> coreLists) {
+    return coreLists.stream().flatMap(List::stream).toList();
   }
 }

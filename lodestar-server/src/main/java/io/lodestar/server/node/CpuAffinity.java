@@ -79,7 +79,7 @@ public final class CpuAffinity {
   }
 
   @CanIgnoreReturnValue
-  private static boolean pinThread(long threadId, List<Integer> cores) {
+  static boolean pinThread(long threadId, List<Integer> cores) {
     var bits = new BitSet();
     cores.forEach(bits::set);
     try (Arena arena = Arena.ofConfined()) {

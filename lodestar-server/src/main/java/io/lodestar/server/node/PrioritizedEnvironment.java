@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 
 /** Gives each thread of a server its {@link ThreadClass} and its cores. */
 record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implements Environment {
+  private static final double OVERDUE_BACKLOG = 0.9;
   private static final ThreadLocal<Boolean> IS_CONFIGURED = ThreadLocal.withInitial(() -> false);
 
   @Override
@@ -41,11 +42,14 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
   /** An unprivileged thread cannot regain weight, so each weight has its own threads. */
   @Override
   public Executor newBackgroundExecutor(String name, int threadCount, DoubleSupplier backlog) {
+    if (cores.isPinned()) {
+      // Any weight in between would delay the shards or crowd the few other cores.
+      Executor idle = newExecutor(name, threadCount, ThreadClass.IDLE);
+      Executor overdue = newExecutor(name, threadCount, ThreadClass.OVERDUE);
+      return task -> (backlog.getAsDouble() < OVERDUE_BACKLOG ? idle : overdue).execute(task);
+    }
     List<Executor> executors =
-        Stream.of(
-                cores.isPinned() ? ThreadClass.IDLE : ThreadClass.BACKGROUND,
-                ThreadClass.BACKLOGGED,
-                ThreadClass.OVERDUE)
+        Stream.of(ThreadClass.BACKGROUND, ThreadClass.BACKLOGGED, ThreadClass.OVERDUE)
             .map(threadClass -> newExecutor(name, threadCount, threadClass))
             .toList();
     return task -> {

@@ -8,6 +8,8 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,17 +73,23 @@ enum ThreadClass {
     assignToThread(0);
   }
 
-  /** Finds the threads by their native names, so that those of the JVM itself are included. */
   void assignToThreads(String namePrefix) {
+    listThreadIds(namePrefix).forEach(this::assignToThread);
+  }
+
+  /** Finds the threads by their native names, so that those of the JVM itself are included. */
+  static List<Long> listThreadIds(String namePrefix) {
+    List<Long> threadIds = new ArrayList<>();
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path task : tasks) {
         if (Files.readString(task.resolve("comm")).startsWith(namePrefix)) {
-          assignToThread(Long.parseLong(task.getFileName().toString()));
+          threadIds.add(Long.parseLong(task.getFileName().toString()));
         }
       }
     } catch (IOException e) {
       LOG.debug("Cannot list the threads with namePrefix={}", namePrefix, e);
     }
+    return threadIds;
   }
 
   private void assignToThread(long threadId) {

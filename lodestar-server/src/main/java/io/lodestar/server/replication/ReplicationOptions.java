@@ -24,7 +24,7 @@ public record ReplicationOptions(
     int stallTicks,
     RaftOptions raft) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(50_000_000, 8_000_000, 1_000_000, 500_000, 30, RaftOptions.DEFAULT);
+      new ReplicationOptions(50_000_000, 6_000_000, 1_000_000, 500_000, 30, RaftOptions.DEFAULT);
 
   public ReplicationOptions {
     checkArgument(tickNanos > 0, "tickNanos=%s must be positive", tickNanos);

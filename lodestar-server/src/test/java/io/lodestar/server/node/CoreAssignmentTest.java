@@ -11,15 +11,15 @@ class CoreAssignmentTest {
 
   @Test
   void loopsGetTheLastCores() {
-    assertThat(CoreAssignment.divide(CORES, 4, "loop-", 2))
-        .isEqualTo(new CoreAssignment("loop-", List.of(8, 9), List.of(4, 5)));
+    assertThat(CoreAssignment.divide(CORES, 4, 1, 2))
+        .isEqualTo(new CoreAssignment(List.of(9), List.of(5, 8), List.of(4)));
   }
 
   @Test
   void nothingIsPinnedUnderAQuotaOrWithoutSpareCores() {
-    assertThat(CoreAssignment.divide(CORES, 3, "loop-", 1).reservedCores()).isEmpty();
-    assertThat(CoreAssignment.divide(CORES, 4, "loop-", 3).reservedCores()).isEmpty();
-    assertThat(CoreAssignment.divide(List.of(0), 1, "loop-", 1).reservedCores()).isEmpty();
+    assertThat(CoreAssignment.divide(CORES, 3, 0, 1).shardCores()).isEmpty();
+    assertThat(CoreAssignment.divide(CORES, 4, 1, 3).shardCores()).isEmpty();
+    assertThat(CoreAssignment.divide(List.of(0), 1, 0, 1).shardCores()).isEmpty();
   }
 
   @Test
@@ -35,6 +35,6 @@ class CoreAssignmentTest {
 
     List<Integer> cores = CoreAssignment.sortByInterrupts(List.of(0, 1, 2, 5), counts);
 
-    assertThat(CoreAssignment.divide(cores, 4, "loop-", 2).reservedCores()).containsExactly(0, 2);
+    assertThat(CoreAssignment.divide(cores, 4, 0, 2).shardCores()).containsExactly(0, 2);
   }
 }

@@ -23,7 +23,7 @@ public final class SharedWal implements Wal {
   private static final int READ_THREAD_COUNT = 2;
 
   /** Tiering and streams read the WAL only when they are behind. */
-  private static final double READ_BACKLOG = 0.5;
+  private static final double READ_BACKLOG = 1;
 
   private final WalConfig config;
   private final Witness witness;
