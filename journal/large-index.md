@@ -98,8 +98,9 @@ A start reads one directory per run, which has 12 B per 2 MiB of blocks: 60 MB f
 Until then a miss reads an index page and a block of every run. On a node of 10 TB they are about 13 GB, or 10 to 30 s of reading (computed), so the node takes no leadership before it has them, unless no other replica is ready.
 **A sole replica of that size therefore answers at once, but misses the limits for that long.** Followers keep all of it in memory, so a failover loads nothing.
 
-`LargeReplicaBenchmark` with 100 million rows (20.7 GB) answered 8.1, 4.2 and 4.9 s after its three starts. Lookup p99 was 53, 93 and 71 ms in the first 8 s, and 8, 8 and 113 ms in the next, on overloaded cores, so **whether a restart meets its limit is not known.**
-A call with 100 random keys then took 2.5 ms at the median, and one with 1,000 took 16 ms. Absent keys took 0.4 and 1.9 ms, because that heap holds the base's filter; without it, each takes one read.
+`LargeReplicaBenchmark` with 100 million rows (20.7 GB) answered 8.1, 4.2 and 4.9 s after its three starts. Lookup p99 was 53, 93 and 71 ms in the first 8 s, and 8, 8 and 113 ms in the next, on overloaded cores.
+A second run on a less busy machine answered after 7.3, 2.9 and 3.5 s, with 17, 5.8 and 49 ms and then 12, 2.1 and 3.2 ms. So **one of three starts met the target of 10 ms;** the cause of the others was not traced.
+A call with 100 random keys then took 1.5 ms at the median, and one with 1,000 took 11 ms. Absent keys took 0.4 and 1.3 ms, because that heap holds the base's filter; without it, each takes one read.
 
 `large-index-faults.yaml` found no violation through a kill, a pause and a wiped disk, nor in a second run that killed the receiver of a compressed copy. Neither did `index-copy.yaml`, whose 10.3 GB of rows take 3.6 GB on disk, and were copied in 64 s on overloaded nodes of two cores.
 That run preceded [compressed copies](index-compression.md#copies), and missed the latency limits before, during and after the copy.
