@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A restarted node's cold code](warm-up.md)
 - [The servers' garbage collector](garbage-collector.md)
 - [Which thread runs where](thread-scheduling.md)
+- [One thread for the clients' sockets, which answers lookups](network-thread.md)
 - [A shard's loop: slices, and fewer cold accesses](loop-slices.md)
 - [Connections belong to shards, not to nodes](shard-per-core.md)
 - [Speed of the command line](command-startup.md)
@@ -72,6 +73,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Scans that skip tombstones](tombstones.md)
 - [One scheduler for the disk](disk-scheduler.md)
 - [Why the index's files delayed the WAL](device-stalls.md)
+- [Compressing the WAL](wal-compression.md)
 - [Compressed runs](index-compression.md)
 - [An index far larger than memory](large-index.md)
 

@@ -29,3 +29,29 @@ writes/s per cluster, and readers fall behind. It is off under a CPU quota and i
 | 300,000/s, pinned, 8 ms between entries | 4.6–10 ms; 7.7 | 5.3–8.9 ms; 9.3 |
 
 It gained nothing beyond the noise, and was not committed.
+
+## Four cores with a network thread
+
+The [network thread](network-thread.md) first shared two cores with streams, fsyncs and tiering, and lookups became slower than without it. To compare layouts, a script changed the threads' affinities and policies
+during one run, every 15 or 20 s. Each cell has the p99 of consecutive 5 s, so single outliers say little. "Idle" is `SCHED_IDLE` on all cores, for flushes, merges and tiering.
+
+| 400,000 writes/s on tmpfs, plain WAL | Write p99, ms | Lookup p99, ms |
+|---|---|---|
+| Shards pinned; everything else on two cores | 17, 17 | **6.0, 6.5** |
+| Network thread and shards pinned; background idle | 14, 17 | 2.0, 2.9 |
+| Only the network thread pinned; background idle | 19, 18 | 2.0, 2.0 |
+| The same; background at nice 10 on the three other cores | **29, 33** | 1.9, 2.0 |
+| Nothing pinned; slices of 100 µs for the network thread; background idle | 16, 16 | 2.9, 2.7 |
+
+I chose the third, which seemed as good and was simpler. That was wrong once the [WAL's compression](wal-compression.md) had made the shards 60% busy, and because background work left the idle class from a third of its backlog on:
+
+| 330,000 writes/s on disk, compressed WAL | Write p99, ms | Lookup p99, ms |
+|---|---|---|
+| Only the network thread pinned; background rises in three steps | 28, 68, 32 | 1.6 to 1.8 |
+| The same; background always idle | 18, 38, 20 | 1.9 to 2.6 |
+| Shards pinned too | 19, 25, 18 | 2.4 to 3.1 |
+| The same, with a round every 6 ms instead of 8 (chosen) | 15, 17, 19 | 2.5 to 2.8 |
+
+Background work now leaves the idle class only at 90% of its backlog, and may then use every core. The cost is that streams, fsyncs, the collector and the compiler have one core of four, so a cold JVM warms up more slowly.
+
+An unprivileged thread cannot regain priority, and inherits that of the thread that starts it. A pool's threads were started by whichever thread submitted a task, so they now start from one thread of normal priority.

@@ -80,3 +80,33 @@ Alternating runs of 30 s at 300,000 writes/s on 4 million keys, with all files o
 | Delivery p99, ms | 69, 63, 61 | 68, 70, 66 |
 
 The first run was the first on its VM. The other two pairs cost 1.6% and 4.6% more, which is within 0.3.0's own range, so these runs can neither confirm nor exclude the budget of 2%. Delivery is 5 to 7 ms later in those pairs.
+
+## Three nodes, with the network thread and the compressed WAL and index
+
+One run of 5 minutes after 80 s of warm-up, at 320,000 writes/s on 20 million keys, with the same shortened settings as above. At most 0.12% was stolen, and there was no violation or failed request. It had compactions and bases, but no index merge.
+The VM's memory had been touched before. The limit is still the estimated 1.4M writes/s, so this is 4.4 times slower.
+
+| p99 of each minute, ms | |
+|---|---|
+| Writes (limit 20) | 18.9, 16.9, 18.2, 18.2, 18.2 |
+| Lookups (limit 3) | 2.2, 2.4, 2.5, 2.2, 2.1 |
+| Delivery (limit 100) | **168**, 82, 81, 77, 75 |
+
+| Mean ms | Client | Network | Queue | Round | Fsync | Peers | Apply | Confirmation | Reply |
+|---|---|---|---|---|---|---|---|---|---|
+| Typical write | 0.5 | 0.4 | 0.4 | 4.2 | 1.0 | 1.0 | 0.4 | | 0.3 |
+| Slowest 1% of writes | 0.7 | 0.8 | 1.3 | 8.1 | 8.2 | 2.0 | 1.8 | | 1.6 |
+| Typical lookup | 0.15 | 0.2 | | | | | | 0.3 | |
+| Slowest 1% of lookups | 0.4 | 2.0 | | | | | | 1.2 | |
+
+| Threads | Shards | Network | Streams | Index flushes | Tiering | WAL | History | The rest | All |
+|---|---|---|---|---|---|---|---|---|---|
+| CPU µs per write | 12.0 | 4.9 | 2.9 | 1.9 | 1.9 | 1.6 | 0.8 | 1.3 | 27.3 |
+| Cores waited for | 0.12 | 0.08 | 0.93 | 0.97 | 0.90 | 0.70 | 0.39 | 0.91 | 5.0 |
+
+A node computed on 2.9 cores, was idle on 0.9 and waited for the disk on 0.1. The disk was 54% busy at 279 MB/s, or 873 B per write. The three nodes' shards used 1.28, 1.29 and 1.28 cores, so no machine is the tail.
+
+**Why the last were last.** The slowest writes missed a round or waited for their fsync, whose thread shares the one unreserved core with the streams. I did not trace the first minute's deliveries; the compiler uses that core too.
+
+**What stands in the way of 600,000.** That rate needs under 20 µs per write on all 12 cores, and this takes 27. Compression costs about 3 µs, and without it the device stalls. The shards' profile is flat: evaluation and applying are a third each, and mostly cache misses.
+Without compression, on tmpfs and 4 million keys, unpinned nodes carried 600,000 writes/s for 20 s at 17.8 µs, with a write p99 of 71 ms and a lookup p99 of 9 ms.
