@@ -338,7 +338,8 @@ class SinkRecoveryIT {
   @Test
   void independentJobsDoNotFenceEachOther() throws Exception {
     LodestarSink shared = createSink().withExistingRowsKept(true);
-    Map<String, String> settings = Map.of("restart-strategy.type", "none");
+    // With one subtask, none finishes for lack of buckets, which would fail the stop below.
+    var settings = Map.of("restart-strategy.type", "none", "parallelism.default", "1");
     JobID first = startCopy(shared, settings);
     flink.waitUntilRunning(first);
     flink.waitUntilRunning(startCopy(shared, settings));

@@ -826,12 +826,9 @@ class UnsafeOptionsIT {
         "INSERT INTO %s /*+ OPTIONS('sink.delete-mode' = 'row') */ (id, sku) SELECT " + query;
     JobID job = submitStatement(statement.formatted(sink.getInfo().name()), Map.of());
     waitForSinkRow(1);
+    String savepoint = flink.stopWithSavepoint(job, false);
     var settings =
-        Map.of(
-            "execution.state-recovery.path",
-            flink.stopWithSavepoint(job, false),
-            "restart-strategy.type",
-            "none");
+        Map.of("execution.state-recovery.path", savepoint, "restart-strategy.type", "none");
     addColumn(sink);
     Set<Row> stoppedRows = cluster.scanRows(sink.getInfo().name());
     orders.deleteRow(Row.of("id", 1));
@@ -842,7 +839,9 @@ class UnsafeOptionsIT {
         .containsPattern(expectedPattern);
     assertThat(cluster.scanRows(sink.getInfo().name())).isEqualTo(stoppedRows);
 
-    TableEnvironment environment = createEnvironment(settings);
+    // This job may restart: Flink fails over if a subtask finishes while the job is being stopped.
+    TableEnvironment environment =
+        createEnvironment(Map.of("execution.state-recovery.path", savepoint));
     environment.executeSql(
         "CREATE TEMPORARY TABLE narrow_sink (id INT PRIMARY KEY NOT ENFORCED, sku INT) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')"
             .formatted(cluster.processes.getServers(), sink.getInfo().name()));
