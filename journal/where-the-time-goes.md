@@ -108,5 +108,8 @@ A node computed on 2.9 cores, was idle on 0.9 and waited for the disk on 0.1. Th
 
 **Why the last were last.** The slowest writes missed a round or waited for their fsync, whose thread shares the one unreserved core with the streams. I did not trace the first minute's deliveries; the compiler uses that core too.
 
+**A second run missed every minute.** It had the same command, 90 s of warm-up and another VM, from which 0.25 to 1.07% was stolen. A write took 30.1 µs, and the servers used 9.7 cores.
+By minute, the write p99 was 42, 27, 24, 35 and 59 ms, the lookups' 5.0, 3.3, 3.1, 4.3 and 4.0 ms, and delivery's 1,351, 113, 87, 96 and 121 ms. The slowest writes waited 26 ms for their fsync and 16 ms for their round. So 320,000 has no margin for a machine that is 10% slower.
+
 **What stands in the way of 600,000.** That rate needs under 20 µs per write on all 12 cores, and this takes 27. Compression costs about 3 µs, and without it the device stalls. The shards' profile is flat: evaluation and applying are a third each, and mostly cache misses.
 Without compression, on tmpfs and 4 million keys, unpinned nodes carried 600,000 writes/s for 20 s at 17.8 µs, with a write p99 of 71 ms and a lookup p99 of 9 ms.
