@@ -51,6 +51,7 @@ Measured in consecutive phases of 10 s of one run at 400,000 writes/s. The three
 
 - The first reader checked the sequence lock before the bucket's flag. It could return the intermediate row of a batch that changes one key twice. An independent stress test found that; mine changed each key once per entry.
 - A connection that closed with an unsent answer never freed that lookup's credit. The simulator found it in up to 7 of 1,000 seeds.
+- When a connection closed, the shard answered all of its waiting lookups at once, into the network thread's queue, where the socket had dropped them before. With rows of 1 MB that exhausted a heap of 512 MiB, in about one of seven runs of `SmallHeapIT` on a busy machine. A closed connection now gets empty frames, which only return the credit.
 - Two benchmark runs collapsed, apparently because their VM's memory had never been touched: the first write to each page of tmpfs was slow. Later runs touch 110 GB first, and the same job then ran.
 
 After those fixes, 4,000 new simulator seeds passed. In 3,000 of them, half also paused single shards and network threads.

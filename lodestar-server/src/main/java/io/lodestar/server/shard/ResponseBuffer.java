@@ -205,6 +205,8 @@ final class ResponseBuffer {
   }
 
   private void sendFrame(ByteWriter content, long intervalNanos) {
-    channel.send(content.toByteArray(), intervalNanos);
+    // Nothing limits the answers to a closed connection, so they must not fill the network thread's
+    // queue. An empty frame still returns their credit.
+    channel.send(closed ? new byte[] {FrameType.RESPONSE} : content.toByteArray(), intervalNanos);
   }
 }

@@ -65,6 +65,19 @@ class ResponseBufferTest {
     assertThat(events).containsExactly("first expired", "second ran");
   }
 
+  @Test
+  void queuesNoAnswersAfterConnectionClosed() {
+    ResponseBuffer buffer = createBuffer(Duration.ofMillis(1));
+    for (int i = 0; i < 10; i++) {
+      buffer.runWhenDrained(() -> buffer.getFrame().writeBytes(new byte[1 << 20]), () -> {});
+    }
+    buffer.onClose();
+    loop.runFor(Duration.ofSeconds(1));
+
+    // The empty frames return the lookups' credit.
+    assertThat(frames).hasSize(10).allMatch(frame -> frame.responseCount() == 0);
+  }
+
   /** Adds one result of one byte per millisecond. */
   private void addResults(ResponseBuffer buffer, int count) {
     for (int i = 0; i < count; i++) {
