@@ -22,6 +22,9 @@ Indexes have gaps, so callers iterate `getColumnIndexes()`. Dense indexes with a
 - **A write from before an alteration is refused with `SCHEMA_OUTDATED`,** once for each request batch, and encoded again by name. Accepting it would write the wrong column after a swap of names. The call returns only after every bucket has logged the change, since a leader may be cut off from the controller.
 - **Fingerprints of idempotency keys use a name's first holder and a column's first type,** so a retry is the same request in every version. Audits hash a value in its narrowest type for the same reason.
 - **A renamed table keeps its old registration in the blob store.** A backup saves markers before names, so its head can still have the old name. A head is found only under its own name.
+- **A renaming of the table is a schema change too.** At first it changed only the metadata, and HTTP requests to a node that had missed two renamings wrote to the wrong table (`HttpRenameIT`).
+  Now leaders refuse the earlier schema id, and the gateway's cached handles are bound to their name: they fail instead of encoding the request again, and the name is resolved anew. A probe of a leader checks the same mark.
+  A lease on each cached name would have relied on clock rates, and made every renaming wait while a node is down. Waiting for all nodes would have blocked it.
 - **The replica count is only a definition.** The repair planner already moves a group to its size.
 
 ## Measurement
@@ -50,4 +53,3 @@ Validation through a virtual call of the codec took about 62 ns instead of 55 fo
 ## What remains
 
 - Dropped cells stay in storage, and updates carry them forward.
-- A table's name is not in its buckets' logs, so a node without a controller can resolve a freed name.

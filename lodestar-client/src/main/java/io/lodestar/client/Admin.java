@@ -253,14 +253,14 @@ public final class Admin {
                 altered ->
                     change instanceof SchemaChange.AddColumn
                         ? CompletableFuture.completedFuture(altered)
-                        : SchemaBarrier.awaitLogged(
-                            tableOpener.apply(altered), altered, context.getLoop())),
+                        : awaitLogged(altered)),
         ClientContext::newClosedDuringMutationException);
   }
 
   /**
    * Gives a table another name, and frees the old one. Its open handles, streams and positions stay
-   * valid. Grants belong to names, so those of {@code newName} apply from now on.
+   * valid. Grants belong to names, so those of {@code newName} apply from now on. It returns once
+   * every bucket has logged the renaming.
    */
   @CanIgnoreReturnValue
   public TableInfo renameTable(String table, String newName) {
@@ -273,7 +273,8 @@ public final class Admin {
                 AdminRpcs.RENAME_TABLE,
                 table,
                 (id, uuid, version) -> new AdminRpcs.RenameTable(id, table, uuid, version, newName))
-            .thenApplyAsync(context::updateTableInfo, context.getLoop()),
+            .thenApplyAsync(context::updateTableInfo, context.getLoop())
+            .thenCompose(this::awaitLogged),
         ClientContext::newClosedDuringMutationException);
   }
 
@@ -406,6 +407,10 @@ public final class Admin {
     return context
         .awaitMutation(() -> context.callMutation(LossRpcs.APPLY_PLAN, unused -> request))
         .pendingResetCount();
+  }
+
+  private CompletableFuture<TableInfo> awaitLogged(TableInfo altered) {
+    return SchemaBarrier.awaitLogged(tableOpener.apply(altered), altered, context.getLoop());
   }
 
   /** Like a single call, the result fails with a {@link LodestarException} that is not wrapped. */

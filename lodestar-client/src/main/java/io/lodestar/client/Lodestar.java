@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * blocking method called there throws {@link IllegalStateException}.
  */
 public final class Lodestar implements AutoCloseable {
-  // ClientInternals reads these two fields by name.
+  // ClientInternals reads these three fields by name.
   private final ClientContext context;
   private final Dispatcher dispatcher;
+  private final Function<TableContext, Table> handleFactory;
 
   private final Admin admin;
   private final @Nullable NettyEnvironment ownedEnvironment;
@@ -45,6 +47,7 @@ public final class Lodestar implements AutoCloseable {
     this.context = context;
     this.ownedEnvironment = ownedEnvironment;
     dispatcher = new Dispatcher(context);
+    handleFactory = table -> new Table(table, dispatcher, context.getConfig().requestTimeout());
     admin = new Admin(context, info -> reopenTableAsync(info.name(), info.uuid()));
   }
 
@@ -77,7 +80,7 @@ public final class Lodestar implements AutoCloseable {
   }
 
   public CompletableFuture<Table> openTableAsync(String name) {
-    return context.openTable(name).thenApply(this::createHandle);
+    return context.openTable(name).thenApply(handleFactory);
   }
 
   /**
@@ -89,11 +92,7 @@ public final class Lodestar implements AutoCloseable {
   }
 
   public CompletableFuture<Table> reopenTableAsync(String lastName, UUID uuid) {
-    return context.openTable(lastName, uuid).thenApply(this::createHandle);
-  }
-
-  private Table createHandle(TableContext table) {
-    return new Table(table, dispatcher, context.getConfig().requestTimeout());
+    return context.openTable(lastName, uuid).thenApply(handleFactory);
   }
 
   /** Creates and opens a table. Fails with {@link ErrorCode#ALREADY_EXISTS}. */

@@ -7,6 +7,8 @@ import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Gives the project's own code the contexts behind the public API. They are private fields, because
@@ -20,8 +22,18 @@ public final class ClientInternals {
   private static final VarHandle TABLE_CONTEXT =
       findField(Table.class, "context", TableContext.class);
   private static final VarHandle TABLE_TIMEOUT = findField(Table.class, "timeoutNanos", long.class);
+  private static final VarHandle HANDLE_FACTORY =
+      findField(Lodestar.class, "handleFactory", Function.class);
 
   private ClientInternals() {}
+
+  /** See {@link ClientContext#openNameBoundTable}. */
+  @SuppressWarnings("unchecked")
+  public static CompletableFuture<Table> openNameBoundTable(Lodestar client, String name) {
+    return getContext(client)
+        .openNameBoundTable(name)
+        .thenApply((Function<TableContext, Table>) HANDLE_FACTORY.get(client));
+  }
 
   public static ClientContext getContext(Lodestar client) {
     return (ClientContext) CLIENT_CONTEXT.get(client);

@@ -88,7 +88,11 @@ public final class AdminRpcs {
     }
   }
 
-  public record ProbeBucket(UUID tableUuid, long groupId, @Nullable String expectedName) {}
+  /**
+   * @param namedSchemaVersion null, or a schema version since which the table must not have been
+   *     renamed
+   */
+  public record ProbeBucket(UUID tableUuid, long groupId, @Nullable Integer namedSchemaVersion) {}
 
   /**
    * Resolves a name for an administration call.

@@ -215,12 +215,12 @@ public final class Schema {
     return types.length;
   }
 
-  /** Returns whether a column was ever dropped, renamed or widened. */
+  /** Returns whether any change did something else than add a column. */
   public boolean isAltered() {
     return !definition.changes().isEmpty();
   }
 
-  /** Returns whether a column was dropped, renamed or widened after {@code version}. */
+  /** Returns whether a change after {@code version} did something else than add a column. */
   public boolean isAlteredAfter(int version) {
     List<SchemaChange> changes = definition.changes();
     for (int index = Math.max(0, version - definition.columns().size());
@@ -231,6 +231,12 @@ public final class Schema {
       }
     }
     return false;
+  }
+
+  /** Returns whether the table was renamed after {@code version}. */
+  public boolean isTableRenamedAfter(int version) {
+    int index = definition.changes().lastIndexOf(new SchemaChange.TableRenamed());
+    return index >= 0 && definition.columns().size() + index >= version;
   }
 
   /** Returns the last version before any column was dropped, renamed or widened. */

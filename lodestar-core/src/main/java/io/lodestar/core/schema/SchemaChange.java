@@ -63,6 +63,18 @@ public sealed interface SchemaChange {
     }
   }
 
+  /**
+   * Marks a renaming of the table, and changes no column. It brings the renaming into every
+   * bucket's log, so that leaders refuse the requests of a client that has resolved the earlier
+   * name.
+   */
+  record TableRenamed() implements SchemaChange {
+    @Override
+    public String toString() {
+      return "_table_renamed";
+    }
+  }
+
   @JsonValue
   @Override
   String toString();
@@ -76,6 +88,7 @@ public sealed interface SchemaChange {
       case "_drop" -> new DropColumn(arguments);
       case "_rename" ->
           new RenameColumns(Splitter.on(' ').withKeyValueSeparator('=').split(arguments));
+      case "_table_renamed" -> new TableRenamed();
       case "_widen" -> {
         Column column = Column.parse(arguments);
         yield new WidenColumn(column.name(), column.type());

@@ -61,8 +61,7 @@ final class SchemaEditor {
       dropColumn(drop.name());
     } else if (change instanceof SchemaChange.RenameColumns renaming) {
       renameColumns(renaming.newNamesByName());
-    } else {
-      var widening = (SchemaChange.WidenColumn) change;
+    } else if (change instanceof SchemaChange.WidenColumn widening) {
       widenColumn(widening.name(), widening.type());
     }
     columns.add(PLACEHOLDER);

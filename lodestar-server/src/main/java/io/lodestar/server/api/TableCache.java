@@ -1,6 +1,7 @@
 package io.lodestar.server.api;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
+import static io.lodestar.client.internal.ClientInternals.openNameBoundTable;
 import static io.lodestar.server.http.HandlerWaits.await;
 
 import io.lodestar.client.ErrorCode;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway's handles for writes and lookups. Those reach a bucket's leader, which refuses a
- * dropped table, so a name need not be resolved for each.
+ * dropped or renamed table, so a name need not be resolved for each.
  */
 final class TableCache {
   /** The table that has a request's name. */
@@ -82,13 +83,14 @@ final class TableCache {
     var known = metadata.get().findTable(cached.id());
     return known != null
         && known.info().name().equals(name)
+        && cached.name().equals(name)
         && known.info().schema().getVersion() <= cached.schema().getVersion();
   }
 
-  /** Returns the other table that now has {@code name}, or throws {@code failure}. */
+  /** Returns the new handle for {@code name}, or throws {@code failure}. */
   private Table openSuccessor(String name, Table table, RuntimeException failure) {
     Table current = reopenTable(name);
-    if (current.getInfo().uuid().equals(table.getInfo().uuid())) {
+    if (getContext(current).equals(getContext(table))) {
       throw failure;
     }
     return current;
@@ -97,7 +99,7 @@ final class TableCache {
   Table reopenTable(String name) {
     ClusterMetadata current = metadata.get();
     tables.entrySet().removeIf(entry -> isNameFreed(current, entry.getKey(), entry.getValue()));
-    Table opened = await(client.get().openTableAsync(name));
+    Table opened = await(openNameBoundTable(client.get(), name));
     tables.put(name, opened);
     return opened;
   }

@@ -1,6 +1,7 @@
 package io.lodestar.server.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.server.http.HandlerWaits.await;
 
 import com.google.common.base.Splitter;
@@ -9,6 +10,7 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.transaction.JsonTransactions;
 import io.lodestar.client.internal.transaction.TransactionCall;
 import io.lodestar.client.stream.TablePosition;
@@ -22,7 +24,6 @@ import io.lodestar.server.http.HttpException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ final class TransactionRoutes {
             }
             // A name may belong to a table that this node does not know yet.
             List<TransactionCall.Operation> current = bindOperations.apply(tables::reopenTable);
-            if (listUuids(current).equals(listUuids(operations))) {
+            if (listContexts(current).equals(listContexts(operations))) {
               throw e;
             }
             return commitOperations(tables, transaction, current, key);
@@ -113,7 +114,7 @@ final class TransactionRoutes {
         await(TransactionCall.commitTransaction(tables.getClient(), operations, key)));
   }
 
-  private static List<UUID> listUuids(List<TransactionCall.Operation> operations) {
-    return operations.stream().map(operation -> operation.table().getInfo().uuid()).toList();
+  private static List<TableContext> listContexts(List<TransactionCall.Operation> operations) {
+    return operations.stream().map(operation -> getContext(operation.table())).toList();
   }
 }

@@ -116,7 +116,8 @@ final class WriteRoutes {
   }
 
   /**
-   * Throws if all writes find the table dropped, so that they can go to one that has its name.
+   * Throws if all writes find the table dropped or renamed, so that they can go to one that has its
+   * name.
    *
    * @param legacyFirstKey under which 0.3.0 may have stored the result of the first write. That
    *     write is sent with its own key only if there is no such result.

@@ -172,7 +172,10 @@ final class TableAdmin {
           TableInfo table = getLiveTable(editor, request.table(), request.tableUuid());
           checkArgument(!newName.equals(table.name()), "table '%s' has that name already", newName);
           TableInfo renamed =
-              table.withName(newName).withReusesName(table.reusesName() || wasNameUsed(newName));
+              table
+                  .withName(newName)
+                  .withReusesName(table.reusesName() || wasNameUsed(newName))
+                  .withSchema(table.schema().withChanges(List.of(new SchemaChange.TableRenamed())));
           checkName(editor.getBase(), renamed);
           editor.updateTable(renamed);
           return renamed;

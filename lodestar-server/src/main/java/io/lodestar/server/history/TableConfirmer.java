@@ -78,7 +78,7 @@ final class TableConfirmer {
     for (int bucket : buckets.subList(0, Math.min(buckets.size(), PROBED_BUCKET_COUNT))) {
       var request =
           new AdminRpcs.ProbeBucket(
-              table.uuid(), known.info().getGroupId(bucket), /* expectedName= */ null);
+              table.uuid(), known.info().getGroupId(bucket), /* namedSchemaVersion= */ null);
       for (int nodeId : known.buckets().get(bucket).getHosts()) {
         NodeInfo host = metadata.getNode(nodeId);
         probes.add(

@@ -377,8 +377,8 @@ public final class Shard {
     var endOffset = new CompletableFuture<Long>();
     if (bucket == null
         || !bucket.getTable().uuid().equals(request.tableUuid())
-        || (request.expectedName() != null
-            && !request.expectedName().equals(bucket.getTable().name()))) {
+        || (request.namedSchemaVersion() != null
+            && bucket.getTable().schema().isTableRenamedAfter(request.namedSchemaVersion()))) {
       endOffset.complete(Changelog.NOT_LEADER);
     } else {
       bucket.getChangelog().confirmEndOffset(endOffset::complete);

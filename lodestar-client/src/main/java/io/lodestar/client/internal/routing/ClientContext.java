@@ -53,6 +53,7 @@ public final class ClientContext {
   private final NodeSelector nodes;
   private final Supplier<Executor> blockingExecutor;
   private final Map<UUID, TableContext> tables = new ConcurrentHashMap<>();
+  private final Map<UUID, TableContext> nameBoundTables = new ConcurrentHashMap<>();
   private final Set<Runnable> closeListeners = Collections.synchronizedSet(new LinkedHashSet<>());
   private volatile FileOpener fileOpener = FileOpener.newDefault();
   private volatile boolean closed;
@@ -181,7 +182,18 @@ public final class ClientContext {
   /** Prefers the table with {@code uuid}, which may have another name by now. */
   public CompletableFuture<TableContext> openTable(String name, @Nullable UUID uuid) {
     return failOnClose(
-        new TableOpener(this, name, uuid).openTable(), ClientContext::newClosedException);
+        new TableOpener(this, name, uuid, /* isBoundToName= */ false).openTable(),
+        ClientContext::newClosedException);
+  }
+
+  /**
+   * Opens a view that a caller may cache by name. After a renaming, it fails with {@code NOT_FOUND}
+   * as after a drop, and none of its later requests reaches the table.
+   */
+  public CompletableFuture<TableContext> openNameBoundTable(String name) {
+    return failOnClose(
+        new TableOpener(this, name, null, /* isBoundToName= */ true).openTable(),
+        ClientContext::newClosedException);
   }
 
   /**
@@ -280,13 +292,15 @@ public final class ClientContext {
     return call(AdminRpcs.GET_ROUTING, AdminRpcs.GetRouting.forOpening(name, uuid));
   }
 
-  TableContext adoptRouting(TableRouting routing) {
+  TableContext adoptRouting(TableRouting routing, boolean isBoundToName) {
     TableContext table =
-        tables.computeIfAbsent(routing.table().uuid(), unused -> new TableContext(this, routing));
+        (isBoundToName ? nameBoundTables : tables)
+            .computeIfAbsent(
+                routing.table().uuid(), unused -> new TableContext(this, routing, isBoundToName));
     table.updateRouting(AdminRpcs.GetRouting.forOpening(routing.table().name()), routing);
     table.getDefinition().setUnconfirmed(routing.unconfirmed());
     // A view that the routing invalidates removes itself from the map.
-    return table.getFailure() == null ? table : adoptRouting(routing);
+    return table.getFailure() == null ? table : adoptRouting(routing, isBoundToName);
   }
 
   NodeSelector getNodes() {
@@ -295,6 +309,7 @@ public final class ClientContext {
 
   void removeTable(TableContext table) {
     tables.remove(table.getInfo().uuid(), table);
+    nameBoundTables.remove(table.getInfo().uuid(), table);
   }
 
   private <Q, R> CompletableFuture<R> startCall(

@@ -42,14 +42,15 @@ public final class TableContext {
   private TableInfo routedInfo;
   private int[] bufferedBytesByQueue = {};
 
-  TableContext(ClientContext client, TableRouting routing) {
+  TableContext(ClientContext client, TableRouting routing, boolean isBoundToName) {
     this.client = client;
     metadataVersion = routing.version();
     routedInfo = routing.table();
     routes = new RouteTable(routing.table());
     loader = new RouteLoader(client, this);
     definition =
-        new TableDefinition(client.getLoop(), routing.table(), () -> client.removeTable(this));
+        new TableDefinition(
+            client.getLoop(), routing.table(), isBoundToName, () -> client.removeTable(this));
     refresher = new TableRefresher(client, this, definition);
   }
 

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableDefinition {
   private final EventLoop loop;
+  private final boolean isBoundToName;
   private final Runnable onInvalidated;
   private volatile TableInfo info;
   private volatile boolean unconfirmed;
   private volatile @Nullable LodestarException failure;
 
-  TableDefinition(EventLoop loop, TableInfo info, Runnable onInvalidated) {
+  TableDefinition(EventLoop loop, TableInfo info, boolean isBoundToName, Runnable onInvalidated) {
+    this.isBoundToName = isBoundToName;
     this.loop = loop;
     this.info = info;
     this.onInvalidated = onInvalidated;
@@ -94,6 +96,10 @@ public final class TableDefinition {
   void updateInfo(TableInfo newInfo) {
     if (newInfo.schema().conflictsWith(info.schema())) {
       markSchemaLost();
+    } else if (isBoundToName && newInfo.schema().isTableRenamedAfter(info.schema().getVersion())) {
+      // The schema stays, so leaders keep refusing the requests that are encoded with it.
+      invalidate(
+          new LodestarException(ErrorCode.NOT_FOUND, "table '" + info.name() + "' was renamed"));
     } else if (newInfo.schema().getColumnCount() >= info.schema().getColumnCount()) {
       info = newInfo;
     }

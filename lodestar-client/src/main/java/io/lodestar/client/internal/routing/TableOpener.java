@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Resolves a name to the table that holds it. A node without a controller may not know that the
  * name was reused. But a dropped table's name is free only after every bucket has stopped serving,
- * so any one leader that still serves confirms that node's answer, unless it knows of a renaming.
+ * and a renaming returns only after every bucket has logged it. So any one leader can confirm that
+ * node's answer.
  */
 final class TableOpener {
   private static final int PROBED_BUCKET_COUNT = 4;
@@ -28,9 +29,11 @@ final class TableOpener {
   private final EventLoop loop;
   private final String name;
   private final @Nullable UUID uuid;
+  private final boolean isBoundToName;
   private final long deadlineNanos;
 
-  TableOpener(ClientContext client, String name, @Nullable UUID uuid) {
+  TableOpener(ClientContext client, String name, @Nullable UUID uuid, boolean isBoundToName) {
+    this.isBoundToName = isBoundToName;
     this.uuid = uuid;
     this.client = client;
     this.name = name;
@@ -43,11 +46,11 @@ final class TableOpener {
   }
 
   private CompletableFuture<TableContext> confirmRouting(TableRouting routing) {
-    TableContext table = client.adoptRouting(routing);
+    TableContext table = client.adoptRouting(routing, isBoundToName);
     if (!routing.unconfirmed()) {
       return completedFuture(table);
     }
-    return probeBuckets(table)
+    return probeBuckets(table, routing.table().schema().getVersion())
         .thenCompose(
             isServing ->
                 isServing
@@ -55,7 +58,7 @@ final class TableOpener {
                     : retryOnNextNode());
   }
 
-  private CompletableFuture<Boolean> probeBuckets(TableContext table) {
+  private CompletableFuture<Boolean> probeBuckets(TableContext table, int schemaVersion) {
     List<Integer> buckets = table.getRoutes().getKnownBuckets();
     int firstIndex = loop.getRandom().nextInt(Math.max(1, buckets.size()));
     var isServing = new CompletableFuture<Boolean>();
@@ -66,7 +69,7 @@ final class TableOpener {
           new AdminRpcs.ProbeBucket(
               table.getInfo().uuid(),
               table.getInfo().getGroupId(bucket),
-              uuid == null ? name : null);
+              uuid == null ? schemaVersion : null);
       for (int nodeId : table.getReplicas(bucket)) {
         ShardAddress shard = table.getShard(bucket, nodeId);
         probes.add(

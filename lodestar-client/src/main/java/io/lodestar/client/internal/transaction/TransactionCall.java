@@ -200,6 +200,7 @@ public final class TransactionCall {
     @Override
     public byte @Nullable [] encodeIfAltered() {
       try {
+        checkTables();
         return encoder.isOutdated() ? encoder.encodeWithCurrentSchemas().getBytes() : null;
       } catch (TransactionEncoder.Mismatch e) {
         return RepetitionProbes.encodeProbe(
