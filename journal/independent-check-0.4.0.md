@@ -37,7 +37,7 @@ so they show correctness at a few thousand requests a second, and no timing. Its
 | Flink refuses a savepoint of another statement | Ten edits | Held |
 | No schema change alters a value at an existing offset, or fails a write | Mixed load and transfers, with dropped, renamed and widened columns, renamed tables and 3 to 5 replicas | Held |
 | P7, P8: transactions are atomic and apply once; a cut has each whole, and every earlier acknowledgment | Transfers | Held |
-| A declared loss without a plan loses nothing | Transfers | It left transactions in doubt. Two causes are fixed, and [one is open](bugs/election-discards-proof-of-epoch.md). |
+| A declared loss without a plan loses nothing | Transfers | It left transactions in doubt. [Three causes](bugs/election-discards-proof-of-epoch.md) are fixed. |
 
 | Runs | Result |
 |---|---|

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * @param placementVersion the version of the newest {@link Placement} that a leader has acted on
  * @param epoch grows whenever lost voters are removed by force, and on request. Entries that were
  *     committed in an earlier epoch may be missing from the log.
+ * @param provenEpochCount how many epochs directly before {@code epoch} have lost no committed
+ *     entry. An election proves that, and this field keeps the proof for later leaders.
  */
 public record Configuration(
     long index,
@@ -24,9 +26,11 @@ public record Configuration(
     List<Integer> voters,
     List<Integer> learners,
     long placementVersion,
-    int epoch) {
+    int epoch,
+    int provenEpochCount) {
   /** The configuration of a replica that has not received one yet. */
-  public static final Configuration UNKNOWN = new Configuration(0, 0, List.of(), List.of(), 0, 0);
+  public static final Configuration UNKNOWN =
+      new Configuration(0, 0, List.of(), List.of(), 0, 0, 0);
 
   public Configuration {
     voters = List.copyOf(voters);
@@ -37,6 +41,11 @@ public record Configuration(
         "a node occurs twice in voters=%s and learners=%s",
         voters,
         learners);
+    checkArgument(
+        provenEpochCount >= 0 && provenEpochCount <= epoch,
+        "provenEpochCount=%s is not between 0 and epoch=%s",
+        provenEpochCount,
+        epoch);
   }
 
   public boolean isMember(int nodeId) {
@@ -61,18 +70,25 @@ public record Configuration(
     writeNodeIds(out, voters);
     writeNodeIds(out, learners);
     out.writeVarLong(placementVersion);
-    out.writeVarInt(epoch);
+    out.writeVarLong((long) provenEpochCount << Integer.SIZE | epoch);
   }
 
   public static Configuration readFrom(ByteReader in) {
+    long index = in.readVarLong();
+    long term = in.readVarLong();
+    List<Integer> voters = readNodeIds(in);
+    List<Integer> learners = readNodeIds(in);
+    long placementVersion = in.readVarLong();
+    long epochs = in.readVarLong();
     try {
       return new Configuration(
-          in.readVarLong(),
-          in.readVarLong(),
-          readNodeIds(in),
-          readNodeIds(in),
-          in.readVarLong(),
-          in.readVarInt());
+          index,
+          term,
+          voters,
+          learners,
+          placementVersion,
+          (int) epochs,
+          (int) (epochs >> Integer.SIZE));
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("invalid configuration: " + e.getMessage(), e);
     }

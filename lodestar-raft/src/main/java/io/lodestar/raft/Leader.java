@@ -62,7 +62,7 @@ final class Leader {
     if (latest.index() == 0) {
       // A replica that joins later learns the initial members from the first entry.
       appendConfiguration(
-          latest.voters(), latest.learners(), latest.placementVersion(), latest.epoch());
+          latest.voters(), latest.learners(), latest.placementVersion(), latest.epoch(), 0);
     } else {
       appendEntry(new Entry(state.term, Entry.NO_OP, new byte[0]));
     }
@@ -70,10 +70,6 @@ final class Leader {
 
   Replicator getReplicator() {
     return replicator;
-  }
-
-  int getCompleteEpoch() {
-    return completeEpoch;
   }
 
   long getServingIndex() {
@@ -284,18 +280,29 @@ final class Leader {
       List<Integer> learners =
           new ArrayList<>(state.membership.removeLostNodes(current.learners()));
       learners.removeAll(voters);
+      boolean isProven = completeEpoch == current.epoch();
       int epoch =
-          completeEpoch == current.epoch()
+          isProven
               ? completeEpoch + 1
               : EpochNumbers.chooseForIncompleteLog(
                   current.epoch(), state.context.getLostNodes().size());
-      appendConfiguration(voters, learners, current.placementVersion(), Math.max(epoch, minEpoch));
+      appendConfiguration(
+          voters,
+          learners,
+          current.placementVersion(),
+          Math.max(epoch, minEpoch),
+          isProven ? current.provenEpochCount() + 1 : 0);
       servingIndex = state.log.getLastIndex();
       return true;
     }
     switch (MembershipPlanner.planStep(state, this, catchUpIndex)) {
       case MembershipPlanner.Change(var voters, var learners) ->
-          appendConfiguration(voters, learners, state.placement.version(), current.epoch());
+          appendConfiguration(
+              voters,
+              learners,
+              state.placement.version(),
+              current.epoch(),
+              current.provenEpochCount());
       case MembershipPlanner.Action.HAND_OVER -> handOverToBestFollower();
       case MembershipPlanner.Action.WAIT -> {}
       case MembershipPlanner.Action.NONE -> {
@@ -306,7 +313,11 @@ final class Leader {
   }
 
   private void appendConfiguration(
-      List<Integer> voters, List<Integer> learners, long placementVersion, int epoch) {
+      List<Integer> voters,
+      List<Integer> learners,
+      long placementVersion,
+      int epoch,
+      int provenEpochCount) {
     long index = state.log.getLastIndex() + 1;
     checkState(
         state.membership.getLatest().index() <= state.commitIndex,
@@ -315,7 +326,9 @@ final class Leader {
         state.membership.getLatest(),
         state.commitIndex);
     appendEntry(
-        Entry.of(new Configuration(index, state.term, voters, learners, placementVersion, epoch)));
+        Entry.of(
+            new Configuration(
+                index, state.term, voters, learners, placementVersion, epoch, provenEpochCount)));
     replicator.updateMembers(index);
   }
 

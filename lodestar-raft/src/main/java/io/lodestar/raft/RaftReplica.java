@@ -60,7 +60,8 @@ public final class RaftReplica {
               0,
               stored.incarnations(),
               stored.awaitsHistory()));
-      var initial = new Configuration(0, 0, placement.voters(), List.of(), placement.version(), 0);
+      var initial =
+          new Configuration(0, 0, placement.voters(), List.of(), placement.version(), 0, 0);
       log.reset(LogStart.createInitial(initial));
     }
     wasEmptyAtOpen = log.getLastIndex() == 0;
@@ -449,12 +450,6 @@ public final class RaftReplica {
     if (leader != null) {
       leader.requestEpoch(minEpoch);
     }
-  }
-
-  /** Returns true if this leader's election proved that no entry of {@code epoch} was lost. */
-  public boolean hasCompleteLog(int epoch) {
-    Leader leader = roles.getLeader();
-    return leader != null && epoch >= 0 && leader.getCompleteEpoch() == epoch;
   }
 
   public int getLeaderId() {

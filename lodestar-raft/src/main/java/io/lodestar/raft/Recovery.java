@@ -173,7 +173,7 @@ final class Recovery {
     state.term = Math.max(state.term, number);
     state.replaceLog(
         new Configuration(
-            0, 0, List.of(state.selfId), List.of(), state.placement.version(), number));
+            0, 0, List.of(state.selfId), List.of(), state.placement.version(), number, 0));
     check.cancel();
     startIncarnation();
     clearMark();

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
   private static final Configuration CONFIGURATION =
-      new Configuration(300, 2, List.of(1, 2, 3), List.of(4), 9, 1);
+      new Configuration(300, 2, List.of(1, 2, 3), List.of(4), 9, 3, 2);
 
   private static final List<Message> MESSAGES =
       List.of(

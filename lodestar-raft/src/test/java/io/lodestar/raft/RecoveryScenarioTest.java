@@ -308,7 +308,7 @@ class RecoveryScenarioTest extends RaftScenario {
     second.crash();
     third.crash();
     cluster.getNode(4).crash();
-    var configuration = new Configuration(0, 0, List.of(1, 2, 3), List.of(4), 2, 0);
+    var configuration = new Configuration(0, 0, List.of(1, 2, 3), List.of(4), 2, 0, 0);
     third.image =
         new MemoryLog.Image(
             third.image.hardState(), LogStart.createInitial(configuration), List.of());

@@ -106,8 +106,8 @@ final class EpochStarter {
   }
 
   private boolean hasCompleteLog() {
-    return number == changelog.getEpoch().number() + 1
-        && replica.hasCompleteLog(replica.getCommittedConfiguration().epoch() - 1);
+    return number - changelog.getEpoch().number()
+        <= replica.getCommittedConfiguration().provenEpochCount();
   }
 
   /** History of format version 1 has no checksum; its terms never share a timestamp. */

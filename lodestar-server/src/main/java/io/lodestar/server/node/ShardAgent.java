@@ -165,7 +165,6 @@ final class ShardAgent {
     int transferCount = 0;
     for (Bucket bucket : shard.getBuckets()) {
       Replica replica = bucket.getReplica();
-      // Until a pending epoch has started, only this leader can prove that the log is complete.
       BucketPlacement placement =
           bucket.isLeader() ? metadata.findPlacement(replica.getGroupId()) : null;
       if (placement == null || placement.replicas().getFirst() == node.self().id()) {

@@ -472,11 +472,6 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public boolean hasCompleteLog(int epoch) {
-    return raft.hasCompleteLog(epoch);
-  }
-
-  @Override
   public boolean isRecovering() {
     return raft.isRecovering();
   }

@@ -175,9 +175,6 @@ public interface Replica {
   /** See {@link RaftReplica#requestEpoch}. */
   void requestEpoch(int minEpoch);
 
-  /** See {@link RaftReplica#hasCompleteLog}. */
-  boolean hasCompleteLog(int epoch);
-
   /** Returns true while this replica's disk is not proven current. */
   boolean isRecovering();
 

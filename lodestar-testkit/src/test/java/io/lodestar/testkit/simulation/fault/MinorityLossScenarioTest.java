@@ -3,7 +3,6 @@ package io.lodestar.testkit.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.LossPlan;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -39,7 +38,6 @@ class MinorityLossScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "election-discards-proof-of-epoch", symptom = "the proven end")
   void electionKeepsTheProofOfAPendingEpoch() {
     declareLostInBlobOutage();
     cluster.getNode(2).kill();
