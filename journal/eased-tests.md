@@ -38,3 +38,19 @@ That connector lacked watermark pushdown, so its plan had another operator befor
 
 On a loaded machine, `RetractionIT.updateAfterRescalingFailsInsteadOfOvertakingInsertInFlight` timed out once while it waited for its source. By reading, the cause is the test's join condition, which blocks the thread that completes a lookup.
 That is normally the client's, but it is the task's own if the result arrives before Flink has registered its callback. All such tests now block only the client's thread, and insert rows until one has.
+
+## Tests that were deleted or cut after release 0.3.0
+
+A tester (a model) that wrote none of these changes compared each deleted case with today's tests, by reading both.
+
+| Test | Why it went | What checks its subject now | Verdict |
+|---|---|---|---|
+| `SessionEpochTest` | Keys state their time, so ages, renewals and the full table are gone | `IdempotencyTableTest` for epochs, `SessionOverlayTest` for the lost session, `ExpiryScenarioTest` for delayed repetitions and small budgets | No test decoded an epoch record of format version 1 any longer. `EpochStartTest` now does, and those of versions 4 and 5. A full budget refused new keys; now it forgets old ones, whose repetitions get an unknown outcome. |
+| `SessionOverlayTest` | Keys left the sessions and their snapshot | `KeyScenarioTest.differentWriteWithSameKeyIsRefusedBeforeAndAfterCommit`, through a client | As strict. The other cases and their limits are unchanged. |
+| `BacklogTrackerTest`, `PipelineAgeTest` | No code estimates a request's age | `HttpRepetitionIT`, with slow requests and a pipeline that never drains | Stricter: the second was an expected failure. |
+| `BandwidthSchedulerTest` | A send window replaced the scheduler | `NetworkPriorityTest`, on a simulated cluster, with a saturated link, foreign losses, stalls and a lack of CPU time | It checks latencies and lags instead of the deleted controller's rates. |
+| `LateReaderEditIT` | Generations replaced the guess from a closed connection | The same test delays a commit, a deletion, a reset and a fence past a later edit | Stricter where the generation or an offset conflicts. A late edit that conflicts with neither now applies even if its connection is closed; it used to get status 503. |
+| `UnionRowsTest` | The sink no longer stores a union's rows | `PlanAdmissionIT` refuses the settings that replay or lose retractions, `UnsafeOptionsIT` the edited jobs, and `RetractionIT` runs the reordered updates | As strict, for fewer admitted plans |
+| `MonotonicityTest` | Every filter on the metadata of updates is refused | `UnsafeOptionsIT.queryThatDependsOnMetadataIsRefused` and `boundOnMetadataOrJoinOfMetadataIsRefused` | As strict, for fewer admitted plans |
+| `RecoveryIT` | Savepoints from before 0.3.0, and unions without aligned checkpoints, are refused | The same test asserts each refusal, and resumes savepoints of 0.3.0 | Cases that resumed now assert a refusal. The case with an added column accepts the sink's refusal as well as the source's; it still resumes with the earlier columns and checks the result. |
+| `SourceIT` | The option `scan.watermark-pushdown` is gone | The three cases with idle subtasks pass, and one of them was an expected failure | **One case is weaker.** A drain beside an idle subtask still undercounts the last window. The expected failure became a [documented limit](../docs/flink.md), which `EngineBehaviorIT` shows with Flink's own source. |
