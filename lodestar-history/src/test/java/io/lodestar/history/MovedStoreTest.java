@@ -13,6 +13,7 @@ import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.TableStore;
 import java.io.IOException;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
@@ -83,7 +84,9 @@ class MovedStoreTest {
   }
 
   private static Head commitRelocation(TestTable table, TableStore store) {
-    var context = new Commit.Context(store, 1, table.info, table.nowMicros, table.nowMicros, 1);
+    var context =
+        new Commit.Context(
+            store, new UUID(0, 1), 1, table.info, table.nowMicros, table.nowMicros, 1);
     return Commit.write(table.getHead(), new HistoryUpdate.RelocateIceberg(), context).head();
   }
 }

@@ -74,6 +74,7 @@ public final class TestRestore {
     var context =
         new Commit.Context(
             store,
+            new UUID(0, 1),
             source.options.baseMinChanges(),
             table,
             source.nowMicros,

@@ -142,7 +142,13 @@ public final class TestTable {
   public void commitUpdate(HistoryUpdate update) {
     var context =
         new Commit.Context(
-            store, options.baseMinChanges(), info, nowMicros, nowMicros, random.nextLong());
+            store,
+            new UUID(0, 1),
+            options.baseMinChanges(),
+            info,
+            nowMicros,
+            nowMicros,
+            random.nextLong());
     commit = Commit.write(getHead(), update, context);
     store.writeMarker(commit.createMarker());
   }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,8 @@ class UpgradeRepairTest {
   }
 
   private Head writeCommit(Head previous, HistoryUpdate update) {
-    return Commit.write(previous, update, new Commit.Context(store, 1, table.info, 0, 0, 1)).head();
+    return Commit.write(
+            previous, update, new Commit.Context(store, new UUID(0, 1), 1, table.info, 0, 0, 1))
+        .head();
   }
 }

@@ -6,12 +6,16 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that find offsets, served by the endpoint of the shard that leads a bucket. */
 public final class StreamRpcs {
   /** The cut number of a bucket that has never prepared a part of a transaction. */
   public static final long NO_CUT_NUMBER = -1;
+
+  /** The offset of such a bucket's first prepare. */
+  public static final long NO_PREPARE_OFFSET = Long.MAX_VALUE;
 
   /** Which offset to find. Each covers every write that was acknowledged before the call. */
   public enum OffsetKind {
@@ -73,7 +77,11 @@ public final class StreamRpcs {
       long cutNumber,
       @Nullable String blocker) {}
 
-  public record OffsetResponse(List<BucketOffsets> buckets) {}
+  /**
+   * For {@link OffsetKind#CUT}, {@code linkedTableIds} has the tables with which the buckets have
+   * exchanged transaction messages.
+   */
+  public record OffsetResponse(List<BucketOffsets> buckets, Set<Integer> linkedTableIds) {}
 
   /** The handler checks the permission, once it has resolved the table's name. */
   public static final RpcMethod<OffsetRequest, OffsetResponse> FIND_OFFSETS =

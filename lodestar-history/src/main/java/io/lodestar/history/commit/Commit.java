@@ -11,6 +11,7 @@ import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.iceberg.DataOperations;
 
 /**
@@ -28,6 +29,7 @@ public record Commit(String headName, Head head) {
    */
   public record Context(
       TableStore store,
+      UUID clusterId,
       long baseMinChanges,
       TableInfo table,
       long nowMicros,
@@ -137,7 +139,8 @@ public record Commit(String headName, Head head) {
             parent.snapshotTable(),
             parent.basesTable(),
             epochs,
-            segments.getCompactions());
+            segments.getCompactions(),
+            segments.getTiered().hasTransactions() ? context.clusterId() : null);
     CommitInvariants.checkSuccessor(
         parent, draft, /* mayDropBases= */ update instanceof HistoryUpdate.RepairMetadata);
     // The earlier snapshots name the old location.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * A position in every bucket of a table. The arrays are indexed by bucket and never modified.
@@ -38,13 +39,25 @@ public record Frontier(long[] offsets, long[] timestamps, SortedMap<Integer, Log
     return UnreliableTimes.uniteAll(logs.values().stream().map(LogSummary::unreliableTimes));
   }
 
+  /** Returns whether any change may be part of a transaction between buckets. */
+  public boolean hasTransactions() {
+    return logs.values().stream().anyMatch(log -> log.firstPrepareOffset() != null);
+  }
+
+  /** Returns the offsets below which no change is part of such a transaction. */
+  public long[] listOffsetsBeforeTransactions() {
+    return IntStream.range(0, offsets.length)
+        .mapToLong(bucket -> Math.min(offsets[bucket], getLog(bucket).getFirstPrepareOffsetOrMax()))
+        .toArray();
+  }
+
   /** Returns the position after {@code files}, whose ranges must continue this one in order. */
   public Frontier advance(List<ChangelogFile> files) {
     long[] newOffsets = offsets.clone();
     long[] newTimestamps = timestamps.clone();
     SortedMap<Integer, LogSummary> newLogs = new TreeMap<>(logs);
     for (ChangelogFile file : files) {
-      newLogs.putAll(file.logs());
+      file.logs().forEach((bucket, log) -> newLogs.merge(bucket, log, LogSummary::mergeLater));
       for (FileRange range : file.ranges()) {
         checkArgument(
             range.startOffset() == newOffsets[range.bucket()],

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param basesTable absent in a head of release 0.2.0
  * @param epochs null until the first commit of epochs, if release 0.2.0 started this history
  * @param compactions those in progress; absent before format version 3
+ * @param cutLogId the cluster whose cuts have this table, or null if it has had no transaction
  */
 public record Head(
     long sequence,
@@ -35,7 +37,8 @@ public record Head(
     IcebergState snapshotTable,
     IcebergState basesTable,
     @Nullable EpochHistory epochs,
-    List<Compaction> compactions) {
+    List<Compaction> compactions,
+    @Nullable UUID cutLogId) {
   public Head {
     basesTable = Objects.requireNonNullElse(basesTable, IcebergState.EMPTY);
     compactions = Objects.requireNonNullElse(compactions, List.of());
@@ -62,7 +65,8 @@ public record Head(
         IcebergState.EMPTY,
         IcebergState.EMPTY,
         EpochHistory.EMPTY,
-        List.of());
+        List.of(),
+        /* cutLogId= */ null);
   }
 
   /** Returns the length of the files that a restore has yet to copy from other tables. */
@@ -119,7 +123,8 @@ public record Head(
         snapshotTable,
         basesTable,
         epochs,
-        compactions);
+        compactions,
+        cutLogId);
   }
 
   public Head withIcebergTables(
@@ -136,7 +141,8 @@ public record Head(
         newSnapshotTable,
         newBasesTable,
         epochs,
-        compactions);
+        compactions,
+        cutLogId);
   }
 
   /** Returns this history as a substitute for the lost commit {@code lostSequence}. */
@@ -154,6 +160,7 @@ public record Head(
         snapshotTable,
         basesTable,
         newEpochs,
-        List.of());
+        List.of(),
+        cutLogId);
   }
 }

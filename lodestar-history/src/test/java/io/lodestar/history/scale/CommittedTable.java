@@ -15,6 +15,7 @@ import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -88,6 +89,7 @@ final class CommittedTable extends SimulatedTable {
     var context =
         new Commit.Context(
             store,
+            new UUID(0, 1),
             OPTIONS.baseMinChanges(),
             getHead().table(),
             nowMicros,

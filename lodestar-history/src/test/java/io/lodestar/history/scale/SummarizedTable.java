@@ -5,6 +5,7 @@ import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.commit.SegmentMergePolicy;
 import io.lodestar.history.maintenance.CompactionLayout;
+import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.Head;
@@ -55,7 +56,8 @@ final class SummarizedTable extends SimulatedTable {
             empty.snapshotTable(),
             empty.basesTable(),
             empty.epochs(),
-            compactions);
+            compactions,
+            /* cutLogId= */ null);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import io.lodestar.server.bucket.transaction.TransactionTable;
 import io.lodestar.server.clock.ClusterClock;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -185,6 +186,16 @@ final class BucketChangelog implements Changelog {
   public long getCutNumber() {
     TransactionTable transactions = bucket.getTransactionTable();
     return transactions.hasEverPrepared() ? transactions.getCutNumber() : StreamRpcs.NO_CUT_NUMBER;
+  }
+
+  @Override
+  public long getFirstPrepareOffset() {
+    return bucket.getTransactionTable().getFirstPrepareOffset();
+  }
+
+  @Override
+  public Set<Integer> getLinkedTableIds() {
+    return bucket.getTransactionTable().getLinkedTableIds();
   }
 
   @Override

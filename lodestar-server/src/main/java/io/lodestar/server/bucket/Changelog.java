@@ -9,6 +9,7 @@ import io.lodestar.server.bucket.epoch.Epoch;
 import io.lodestar.server.bucket.transaction.CutOutcome;
 import io.lodestar.server.clock.ClusterClock;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -140,6 +141,12 @@ public interface Changelog {
 
   /** Returns the committed cut number, or {@code StreamRpcs.NO_CUT_NUMBER}. */
   long getCutNumber();
+
+  /** Returns the end offset at the first prepare, or {@code StreamRpcs.NO_PREPARE_OFFSET}. */
+  long getFirstPrepareOffset();
+
+  /** Returns the tables of this bucket's past and present coordinators and participants. */
+  Set<Integer> getLinkedTableIds();
 
   /** Moves the bucket past a cut, and gives its end offset in that cut. */
   void recordCut(long cutNumber, Consumer<CutOutcome> callback);

@@ -21,6 +21,8 @@ import io.lodestar.server.bucket.transaction.CutOutcome;
 import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -42,6 +44,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         request.buckets().size(),
         Limits.MAX_BUCKET_COUNT);
     List<CompletableFuture<BucketOffsets>> answers = new ArrayList<>();
+    Set<Integer> linkedTableIds = new TreeSet<>();
     for (int bucket : request.buckets()) {
       checkArgument(bucket >= 0, "bucket=%s is negative", bucket);
       var answer = new CompletableFuture<BucketOffsets>();
@@ -70,10 +73,17 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
             || !context.caller().hasPermission(Permission.WRITE, name)) {
           context.checkPermission(Permission.READ, name);
         }
+        if (request.kind() == StreamRpcs.OffsetKind.CUT) {
+          // A transaction in the cut may be the first with its table.
+          answers.set(
+              answers.size() - 1,
+              answer.whenComplete((_, _) -> linkedTableIds.addAll(changelog.getLinkedTableIds())));
+        }
         findOffset(changelog, request, answer);
       }
     }
-    return Futures.collectAll(answers).thenApply(OffsetResponse::new);
+    return Futures.collectAll(answers)
+        .thenApply(buckets -> new OffsetResponse(buckets, linkedTableIds));
   }
 
   private static void findOffset(

@@ -21,6 +21,7 @@ record Backlog(
     long estimatedBytes,
     UnreliableTimes unreliableTimes,
     TermLog terms,
+    long firstPrepareOffset,
     boolean isInherited) {
   int getBucket() {
     return GroupIds.getBucket(groupId);

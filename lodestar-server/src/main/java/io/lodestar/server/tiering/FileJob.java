@@ -237,7 +237,8 @@ final class FileJob {
     byteCount += inputBytes;
     logs.put(
         backlog.getBucket(),
-        new LogSummary(logChecksum, backlog.unreliableTimes(), backlog.terms()));
+        new LogSummary(
+            logChecksum, backlog.unreliableTimes(), backlog.terms(), backlog.firstPrepareOffset()));
     if (written.isEmpty() || written.getLast().backlog().groupId() != backlog.groupId()) {
       written.add(inputs.element());
     }

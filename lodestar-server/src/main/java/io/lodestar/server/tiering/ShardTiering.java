@@ -323,6 +323,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         byteCount,
         changelog.getUnreliableTimes(),
         changelog.getTerms().selectPublished(endOffset),
+        changelog.getFirstPrepareOffset(),
         !changelog.isLeader() || startOffset < inheritedEndOffsets.get(groupId));
   }
 }

@@ -19,6 +19,7 @@ import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.testkit.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -174,6 +175,16 @@ final class FakeChangelog implements Changelog {
   @Override
   public long getCutNumber() {
     return StreamRpcs.NO_CUT_NUMBER;
+  }
+
+  @Override
+  public long getFirstPrepareOffset() {
+    return StreamRpcs.NO_PREPARE_OFFSET;
+  }
+
+  @Override
+  public Set<Integer> getLinkedTableIds() {
+    return Set.of();
   }
 
   @Override

@@ -14,7 +14,9 @@ import io.lodestar.core.stream.StreamRpcs.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,12 +26,23 @@ import java.util.stream.Stream;
  * and every write that was acknowledged before the call. See docs/formats/transactions.md.
  */
 public final class CutFinder {
+  /**
+   * The result of {@link #findLinkedCut}.
+   *
+   * @param linkedTableIds if all of these are among the cut's tables, so are all tables of its
+   *     transactions
+   */
+  public record LinkedCut(List<TablePosition> positions, Set<Integer> linkedTableIds) {}
+
   private final List<TableContext> tables;
+  private final boolean needsLinks;
+  private final Set<Integer> linkedTableIds = new TreeSet<>();
   private final EventLoop loop;
   private final Duration timeout;
   private final long deadlineNanos;
 
-  private CutFinder(List<TableContext> tables) {
+  private CutFinder(List<TableContext> tables, boolean needsLinks) {
+    this.needsLinks = needsLinks;
     this.tables = List.copyOf(tables);
     loop = tables.get(0).getClient().getLoop();
     timeout = tables.get(0).getClient().getConfig().requestTimeout();
@@ -41,7 +54,17 @@ public final class CutFinder {
    * may be called from any thread, and its future fails with {@link LodestarException}.
    */
   public static CompletableFuture<List<TablePosition>> findCut(List<TableContext> tables) {
-    return tables.isEmpty() ? completedFuture(List.of()) : new CutFinder(tables).startAttempt();
+    return tables.isEmpty()
+        ? completedFuture(List.of())
+        : new CutFinder(tables, /* needsLinks= */ false).startAttempt();
+  }
+
+  /** Like {@link #findCut}, for at least one table. */
+  public static CompletableFuture<LinkedCut> findLinkedCut(List<TableContext> tables) {
+    var finder = new CutFinder(tables, /* needsLinks= */ true);
+    return finder
+        .startAttempt()
+        .thenApply(positions -> new LinkedCut(positions, finder.linkedTableIds));
   }
 
   private CompletableFuture<List<TablePosition>> startAttempt() {
@@ -51,7 +74,8 @@ public final class CutFinder {
               long cutNumber =
                   streamAnswers(ends).mapToLong(BucketOffsets::cutNumber).max().orElseThrow();
               // A bucket applies its part of a transaction in one entry.
-              return cutNumber == StreamRpcs.NO_CUT_NUMBER || streamAnswers(ends).count() == 1
+              return cutNumber == StreamRpcs.NO_CUT_NUMBER
+                      || (!needsLinks && streamAnswers(ends).count() == 1)
                   ? completedFuture(toPositions(ends))
                   : queryTables(OffsetKind.CUT, cutNumber).thenCompose(this::finishAttempt);
             });
@@ -73,9 +97,12 @@ public final class CutFinder {
     List<CompletableFuture<SortedMap<Integer, BucketOffsets>>> queries = new ArrayList<>();
     for (TableContext table : tables) {
       List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
-      queries.add(
-          OffsetQuery.run(table, buckets, kind, cutNumber, remaining)
-              .thenApply(answers -> checkAnswers(table, buckets, answers)));
+      var query =
+          kind == OffsetKind.CUT
+              ? OffsetQuery.findCutOffsets(
+                  table, buckets, cutNumber, remaining, linkedTableIds::add)
+              : OffsetQuery.run(table, buckets, kind, 0, remaining);
+      queries.add(query.thenApply(answers -> checkAnswers(table, buckets, answers)));
     }
     return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> queries.stream().map(CompletableFuture::join).toList());

@@ -21,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * Asks the leader of each of several buckets for an offset, with one call per shard and retries.
@@ -38,6 +39,7 @@ final class OffsetQuery {
   private final CompletableFuture<SortedMap<Integer, BucketOffsets>> result =
       new CompletableFuture<>();
   private final Map<Integer, Long> termOffsets;
+  private IntConsumer linkListener = unused -> {};
   private int activeCallCount;
 
   private OffsetQuery(
@@ -62,6 +64,18 @@ final class OffsetQuery {
       long timestampMicros,
       Duration timeout) {
     return start(new OffsetQuery(table, kind, timestampMicros, Map.of(), timeout), buckets);
+  }
+
+  /** Like {@link #run} for a cut, and passes the ids of linked tables to {@code linkListener}. */
+  static CompletableFuture<SortedMap<Integer, BucketOffsets>> findCutOffsets(
+      TableContext table,
+      List<Integer> buckets,
+      long cutNumber,
+      Duration timeout,
+      IntConsumer linkListener) {
+    var query = new OffsetQuery(table, OffsetKind.CUT, cutNumber, Map.of(), timeout);
+    query.linkListener = linkListener;
+    return start(query, buckets);
   }
 
   /** Finds the ends of the buckets of {@code position}, with the terms at its own offsets. */
@@ -156,6 +170,7 @@ final class OffsetQuery {
   }
 
   private List<Integer> handleResponse(ShardAddress leader, StreamRpcs.OffsetResponse response) {
+    response.linkedTableIds().forEach(linkListener::accept);
     List<Integer> remaining = new ArrayList<>();
     for (BucketOffsets answer : response.buckets()) {
       switch (answer.outcome()) {

@@ -4,10 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.server.bucket.log.AppliedEntry;
 import io.lodestar.server.bucket.log.BucketStateModule;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.log.EpochStart;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,10 +50,25 @@ public final class TransactionTable implements BucketStateModule {
   /** The entry that started {@link #lossEpoch}. */
   private long lossIndex;
 
-  private boolean hasEverPrepared;
+  /** The end offset at the first prepare. No change below it is part of a transaction. */
+  private long firstPrepareOffset = StreamRpcs.NO_PREPARE_OFFSET;
+
+  /**
+   * The tables of this bucket's coordinators and participants, ever. With those of all buckets,
+   * they connect the tables of each transaction.
+   */
+  private final IntSet linkedTableIds = new IntOpenHashSet(0);
 
   public boolean hasEverPrepared() {
-    return hasEverPrepared;
+    return firstPrepareOffset != StreamRpcs.NO_PREPARE_OFFSET;
+  }
+
+  public long getFirstPrepareOffset() {
+    return firstPrepareOffset;
+  }
+
+  public Set<Integer> getLinkedTableIds() {
+    return IntSets.unmodifiable(linkedTableIds);
   }
 
   /** Returns whether a new leader has transactions to continue. */
@@ -182,7 +202,13 @@ public final class TransactionTable implements BucketStateModule {
           addIncompleteAttempt(attempt, new long[] {0});
         }
       }
-      case Entries.DECISION -> decisions.put(attempt, CommitDecision.read(input));
+      case Entries.DECISION -> {
+        CommitDecision decision = CommitDecision.read(input);
+        decisions.put(attempt, decision);
+        for (long groupId : decision.groupIds()) {
+          linkedTableIds.add(GroupIds.getTableId(groupId));
+        }
+      }
       case Entries.COMPLETION -> {
         checkState(decisions.remove(attempt) != null, "attempt %s has no decision", attempt);
         long[] lostGroupIds = input.readVarLongs();
@@ -225,7 +251,8 @@ public final class TransactionTable implements BucketStateModule {
     output.writeVarInt(epoch);
     output.writeVarInt(lossEpoch);
     output.writeVarLong(lossIndex);
-    output.writeBoolean(hasEverPrepared);
+    output.writeVarLong(firstPrepareOffset);
+    output.writeVarLongs(linkedTableIds.intStream().sorted().asLongStream().toArray());
     writeMap(output, prepares, part -> part.write(output));
     writeMap(output, resolutions, part -> part.write(output));
     writeMap(output, decisions, decision -> decision.write(output));
@@ -242,7 +269,8 @@ public final class TransactionTable implements BucketStateModule {
     epoch = input.readVarInt();
     lossEpoch = input.readVarInt();
     lossIndex = input.readVarLong();
-    hasEverPrepared = input.readBoolean();
+    firstPrepareOffset = input.readVarLong();
+    Arrays.stream(input.readVarLongs()).mapToInt(Math::toIntExact).forEach(linkedTableIds::add);
     readMap(input, prepares, PreparedPart::read);
     readMap(input, resolutions, ResolvedPart::read);
     readMap(input, decisions, CommitDecision::read);
@@ -258,7 +286,8 @@ public final class TransactionTable implements BucketStateModule {
             input.readSizedBytes());
     checkState(prepares.put(attempt, part) == null, "attempt %s is prepared twice", attempt);
     cutNumber = Math.max(cutNumber, part.cutNumber());
-    hasEverPrepared = true;
+    firstPrepareOffset = Math.min(firstPrepareOffset, entry.baseOffset());
+    linkedTableIds.add(GroupIds.getTableId(attempt.groupId()));
   }
 
   private void addIncompleteAttempt(AttemptId attempt, long[] groupIds) {

@@ -40,6 +40,7 @@ public final class CommitWorker {
     var commitContext =
         new Commit.Context(
             store.deferWriteChecks(),
+            service.getNode().metadata().get().clusterId(),
             service.getOptions().baseMinChanges(),
             request.table(),
             request.nowMicros(),

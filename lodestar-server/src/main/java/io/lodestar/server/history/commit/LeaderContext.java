@@ -220,6 +220,7 @@ public final class LeaderContext {
   private Commit.Context createCommitContext(TableStore store, TableInfo table) {
     return new Commit.Context(
         store.deferWriteChecks(),
+        controller.getMetadata().clusterId(),
         getOptions().baseMinChanges(),
         table,
         getTimeMicros(),

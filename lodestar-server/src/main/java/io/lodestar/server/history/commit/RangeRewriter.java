@@ -62,7 +62,8 @@ public final class RangeRewriter {
             new LogSummary(
                 0,
                 changelog.getUnreliableTimes(),
-                changelog.getTerms().selectPublished(request.range().endOffset())));
+                changelog.getTerms().selectPublished(request.range().endOffset()),
+                changelog.getFirstPrepareOffset()));
     TableStore store = history.reader().getStore().getTable(request.tableUuid());
     String name =
         new ObjectNames(request.stamp(), history.loop().getRandom().nextLong()).newChangelogName();

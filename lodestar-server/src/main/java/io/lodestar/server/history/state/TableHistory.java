@@ -242,7 +242,9 @@ public final class TableHistory {
     return 128L
         + file.name().length()
         + 192L * file.ranges().size()
-        + file.logs().values().stream().mapToLong(log -> 4 + 33L * log.terms().terms().size()).sum()
+        + file.logs().values().stream()
+            .mapToLong(log -> 24 + 33L * log.terms().terms().size())
+            .sum()
         + file.logs().values().stream()
             .map(LogSummary::unreliableTimes)
             .mapToLong(
