@@ -30,6 +30,8 @@ import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Caller;
+import io.lodestar.core.version.Release;
+import io.lodestar.core.version.VersionNegotiator;
 import java.io.Closeable;
 import java.net.ConnectException;
 import java.net.SocketException;
@@ -177,6 +179,11 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
   @Override
   public Network getNetwork() {
     return this;
+  }
+
+  @Override
+  public VersionNegotiator getNegotiator() {
+    return new VersionNegotiator(Release.CURRENT);
   }
 
   @Override

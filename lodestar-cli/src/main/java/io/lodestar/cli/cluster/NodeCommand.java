@@ -14,6 +14,7 @@ import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.admin.UpgradeStatus;
 import io.lodestar.core.metadata.NodeInfo;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -51,7 +52,10 @@ public final class NodeCommand {
             "replicas",
             "leaders",
             "recovering",
-            "disk_free_bytes")) {
+            "disk_free_bytes",
+            "release",
+            "cluster_version",
+            "upgrade")) {
       for (NodeStatus node : status.nodes()) {
         printer.print(
             node.node().id(),
@@ -64,11 +68,17 @@ public final class NodeCommand {
             node.replicaCount(),
             node.leaderCount(),
             node.recoveringCount(),
-            node.live() ? node.diskFreeBytes() : null);
+            node.live() ? node.diskFreeBytes() : null,
+            node.release() == null ? null : node.release().name(),
+            status.upgrade().clusterVersion(),
+            status.upgrade().state().name().toLowerCase(Locale.ROOT));
       }
     }
+    PrintStream errors = output.getStreams().err();
+    if (status.upgrade().state() != UpgradeStatus.State.CURRENT) {
+      errors.println("upgrade: " + status.upgrade().message());
+    }
     if (status.health() != ClusterHealth.HEALTHY) {
-      PrintStream errors = output.getStreams().err();
       errors.println("health: " + status.health().name().toLowerCase(Locale.ROOT));
       status.problems().forEach(problem -> errors.println("warning: " + problem.formatText()));
       status.advice().forEach(advice -> errors.println("advice: " + advice));

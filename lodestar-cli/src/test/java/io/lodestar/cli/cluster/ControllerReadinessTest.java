@@ -9,6 +9,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.HealthProblem.Kind;
+import io.lodestar.core.admin.UpgradeStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -58,6 +59,14 @@ class ControllerReadinessTest {
   private static ClusterStatus createStatus(Kind kind) {
     var problem = new HealthProblem(kind, kind.name(), List.of());
     return new ClusterStatus(
-        CLUSTER_ID, 1, 1, List.of(), List.of(), kind.getHealth(), List.of(problem), List.of());
+        CLUSTER_ID,
+        1,
+        1,
+        List.of(),
+        List.of(),
+        kind.getHealth(),
+        List.of(problem),
+        List.of(),
+        new UpgradeStatus(UpgradeStatus.State.CURRENT, 1, 1, ""));
   }
 }

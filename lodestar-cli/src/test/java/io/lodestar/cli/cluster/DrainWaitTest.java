@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.UpgradeStatus;
 import io.lodestar.core.metadata.NodeInfo;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -37,6 +38,7 @@ class DrainWaitTest {
         List.of(),
         ClusterHealth.HEALTHY,
         List.of(),
-        List.of());
+        List.of(),
+        new UpgradeStatus(UpgradeStatus.State.CURRENT, 1, 1, ""));
   }
 }

@@ -3,6 +3,7 @@ package io.lodestar.core.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import io.lodestar.core.admin.MetadataDelta.TableDelta;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
@@ -10,10 +11,12 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.version.Release;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,7 +45,8 @@ public record ClusterMetadata(
     SortedMap<Integer, NodeMetadata> nodes,
     SortedMap<Integer, TableMetadata> tables,
     boolean partial,
-    List<String> revokedCallers) {
+    List<String> revokedCallers,
+    ClusterVersion clusterVersion) {
 
   /** Receives a group and its placement. */
   public interface PlacementConsumer {
@@ -57,14 +61,33 @@ public record ClusterMetadata(
 
   /** Returns version 1 of a new cluster, whose {@code founders} all run the controller. */
   public static ClusterMetadata createInitial(UUID clusterId, List<NodeInfo> founders) {
+    return createInitial(clusterId, Maps.toMap(founders, unused -> Release.CURRENT));
+  }
+
+  /** Starts at the highest cluster version that the releases of all {@code founders} support. */
+  public static ClusterMetadata createInitial(UUID clusterId, Map<NodeInfo, Release> founders) {
     SortedMap<Integer, NodeMetadata> nodes = new TreeMap<>();
     founders.forEach(
-        node ->
+        (node, release) ->
             nodes.put(
-                node.id(), new NodeMetadata(node, NodeState.ACTIVE, /* partial= */ false, 1)));
+                node.id(),
+                new NodeMetadata(node, NodeState.ACTIVE, /* partial= */ false, 1, release)));
+    int version =
+        founders.values().stream()
+            .mapToInt(Release::maxVersion)
+            .min()
+            .orElse(Release.FIRST_VERSION);
     var controller = BucketPlacement.createInitial(List.copyOf(nodes.keySet()), 1);
     return new ClusterMetadata(
-        clusterId, 1, 0, controller, nodes, new TreeMap<>(), /* partial= */ false, List.of());
+        clusterId,
+        1,
+        0,
+        controller,
+        nodes,
+        new TreeMap<>(),
+        /* partial= */ false,
+        List.of(),
+        ClusterVersion.of(version));
   }
 
   /** Returns the metadata that a delta with a {@code baseVersion} of 0 holds. */
@@ -77,7 +100,8 @@ public record ClusterMetadata(
             new TreeMap<>(),
             new TreeMap<>(),
             delta.partial(),
-            List.of())
+            List.of(),
+            delta.clusterVersion())
         .applyDelta(delta);
   }
 
@@ -254,7 +278,8 @@ public record ClusterMetadata(
         List.copyOf(tables.keySet()),
         changedTables,
         isPartial,
-        revokedCallers.isEmpty() ? null : revokedCallers);
+        revokedCallers.isEmpty() ? null : revokedCallers,
+        clusterVersion);
   }
 
   /**
@@ -289,7 +314,8 @@ public record ClusterMetadata(
         newNodes,
         newTables,
         delta.partial() || (partial && delta.baseVersion() > 0),
-        Objects.requireNonNullElse(delta.revokedCallers(), List.of()));
+        Objects.requireNonNullElse(delta.revokedCallers(), List.of()),
+        delta.clusterVersion());
   }
 
   private TableMetadata applyTableDelta(TableDelta delta) {

@@ -25,7 +25,8 @@ public record ClusterStatus(
     List<TableStatus> tables,
     ClusterHealth health,
     List<HealthProblem> problems,
-    List<String> advice) {
+    List<String> advice,
+    UpgradeStatus upgrade) {
 
   public int countBuckets(BucketHealth condition) {
     return tables.stream().mapToInt(table -> table.countBuckets(condition)).sum();
@@ -63,6 +64,7 @@ public record ClusterStatus(
                         problem.message(),
                         problem.tables().stream().filter(isVisible).toList()))
             .toList(),
-        advice);
+        advice,
+        upgrade);
   }
 }

@@ -3,6 +3,7 @@ package io.lodestar.core.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableIds the ids of all tables in the metadata, changed or not
  * @param partial whether its tables have only the placement that one node uses
  * @param revokedCallers all of them, or null if there is none
+ * @param clusterVersion absent in metadata from before release 0.4.0
  */
 public record MetadataDelta(
     UUID clusterId,
@@ -25,7 +27,11 @@ public record MetadataDelta(
     List<Integer> tableIds,
     List<TableDelta> tables,
     boolean partial,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> revokedCallers) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> revokedCallers,
+    ClusterVersion clusterVersion) {
+  public MetadataDelta {
+    clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.FIRST);
+  }
 
   /**
    * A changed table, with its changed buckets by number.

@@ -1,6 +1,8 @@
 package io.lodestar.core.admin;
 
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.version.Release;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node as the controller sees it.
@@ -12,6 +14,7 @@ import io.lodestar.core.metadata.NodeInfo;
  * @param leaderCount buckets that the node reported leading
  * @param recoveringCount replicas on the node that cannot vote until they have answers from all
  *     voters and caught up
+ * @param release the last one that the node ran, or null if that was before 0.4.0
  */
 public record NodeStatus(
     NodeInfo node,
@@ -22,4 +25,5 @@ public record NodeStatus(
     int replicaCount,
     int leaderCount,
     int recoveringCount,
-    long diskFreeBytes) {}
+    long diskFreeBytes,
+    @Nullable Release release) {}

@@ -4,6 +4,8 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.version.Release;
+import io.lodestar.core.version.VersionOffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.UUID;
@@ -15,14 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param node whether the sender is a node of a cluster, rather than a client
  * @param clusterId null until the sender knows its cluster
  * @param token empty unless the caller authenticates with a token
+ * @param offer is answered even if it is refused, so that both sides learn why
  */
-record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token) {
+record Hello(
+    int endpoint, boolean node, @Nullable UUID clusterId, String token, VersionOffer offer) {
   static final int MAX_BYTES = 16 << 10;
 
   /** The ASCII bytes {@code LODE}. */
   private static final int MAGIC = 0x45444f4c;
 
-  private static final int VERSION = 4;
+  /** Permanent, so that all later releases can negotiate. They may append fields. */
+  private static final int VERSION = 5;
 
   /** The length of the magic and the version. */
   private static final int PREFIX_BYTES = 5;
@@ -40,8 +45,8 @@ record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token)
     if (version != VERSION && !checksumMatches) {
       throw new CloseNotice(
           String.format(
-              "protocol version %d is not supported; expected %d. Upgrade all nodes and clients to the same release",
-              version, VERSION),
+              "handshake version %d is not supported; expected %d. Releases before 0.4.0 cannot work with release %s: stop all nodes, and upgrade them and the clients together",
+              version, VERSION, Release.CURRENT.name()),
           true);
     }
     if (version != VERSION || !checksumMatches) {
@@ -50,7 +55,16 @@ record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token)
     int endpoint = reader.readInt();
     boolean node = reader.readBoolean();
     UUID clusterId = reader.readBoolean() ? new UUID(reader.readLong(), reader.readLong()) : null;
-    return new Hello(endpoint, node, clusterId, reader.readString());
+    return new Hello(endpoint, node, clusterId, reader.readString(), readOffer(reader));
+  }
+
+  private static VersionOffer readOffer(ByteReader reader) {
+    try {
+      var release = new Release(reader.readString(), reader.readVarInt(), reader.readVarInt());
+      return new VersionOffer(release, reader.readBoolean(), reader.readVarInt());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid version offer: " + e.getMessage(), e);
+    }
   }
 
   /** Returns the frame with its length prefix. */
@@ -67,6 +81,11 @@ record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token)
       frame.writeLong(clusterId.getLeastSignificantBits());
     }
     frame.writeString(token);
+    frame.writeString(offer.release().name());
+    frame.writeVarInt(offer.release().minVersion());
+    frame.writeVarInt(offer.release().maxVersion());
+    frame.writeBoolean(offer.server());
+    frame.writeVarInt(offer.requiredVersion());
     frame.writeInt(computeChecksum(frame.getArray(), Integer.BYTES, frame.getLength()));
     frame.setInt(0, frame.getLength() - Integer.BYTES);
     return Unpooled.wrappedBuffer(frame.toByteArray());

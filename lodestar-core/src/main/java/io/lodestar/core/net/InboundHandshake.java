@@ -3,6 +3,8 @@ package io.lodestar.core.net;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.security.Caller;
+import io.lodestar.core.version.Agreement;
+import io.lodestar.core.version.VersionMismatchException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -36,6 +38,18 @@ final class InboundHandshake extends HandshakeHandler {
     }
     Caller caller = network.authenticate(channel, hello.token());
     network.checkCluster(hello);
+    Hello reply = network.createHello(hello.endpoint(), "");
+    Agreement agreement;
+    try {
+      agreement = network.negotiate(channel, reply, hello, caller.isNode());
+    } catch (VersionMismatchException e) {
+      // The other side derives the same refusal from the reply.
+      LOG.debug("Refused the connection from {}: {}", channel.remoteAddress(), e.getMessage());
+      channel.config().setAutoRead(false);
+      channel.pipeline().addLast(new EarlyFrameGuard());
+      channel.writeAndFlush(reply.encode()).addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
     if (!(acceptor.getEventLoop(hello.endpoint()) instanceof NettyEventLoop loop)) {
       throw new CloseNotice("this node does not serve endpoint " + hello.endpoint(), false);
     }
@@ -55,7 +69,7 @@ final class InboundHandshake extends HandshakeHandler {
                           if (registration.isSuccess() && channel.isActive()) {
                             channel.pipeline().remove(guard);
                             loop.runTask(
-                                () -> accept(channel, loop, caller, memory, hello.endpoint()));
+                                () -> accept(channel, loop, caller, memory, reply, agreement));
                           }
                         }));
   }
@@ -81,10 +95,12 @@ final class InboundHandshake extends HandshakeHandler {
       NettyEventLoop loop,
       Caller caller,
       @Nullable ClientMemory memory,
-      int endpoint) {
-    channel.writeAndFlush(network.createHello(endpoint, "").encode());
+      Hello reply,
+      Agreement agreement) {
+    channel.writeAndFlush(reply.encode());
     var connection = new NettyConnection(loop, caller, network.findAuthenticator(), memory);
-    connection.setListener(acceptor.accept(endpoint, connection));
+    connection.setAgreement(agreement);
+    connection.setListener(acceptor.accept(reply.endpoint(), connection));
     connection.attach(channel);
   }
 

@@ -11,6 +11,7 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.core.runtime.SharedFrame;
 import io.lodestar.core.security.Authenticator;
 import io.lodestar.core.security.Caller;
+import io.lodestar.core.version.Agreement;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -58,6 +59,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable BorrowingReceiver borrowingReceiver;
   private byte @Nullable [] pooledBuffer;
   private @Nullable Channel channel;
+  private @Nullable Agreement agreement;
   private EventLoop.@Nullable Timer reservationTimer;
   private EventLoop.Timer expiryTimer = () -> {};
   private long receivedByteCount;
@@ -91,6 +93,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void setListener(ConnectionListener newListener) {
     listener = newListener;
+  }
+
+  void setAgreement(Agreement newAgreement) {
+    agreement = newAgreement;
+  }
+
+  @Override
+  public @Nullable Agreement findAgreement() {
+    return agreement;
   }
 
   boolean isClosed() {

@@ -11,6 +11,10 @@ import io.lodestar.core.security.AuthenticationException;
 import io.lodestar.core.security.Authenticator;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Credentials;
+import io.lodestar.core.version.Agreement;
+import io.lodestar.core.version.Release;
+import io.lodestar.core.version.VersionMismatchException;
+import io.lodestar.core.version.VersionNegotiator;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -57,6 +61,7 @@ final class NettyNetwork implements Network {
   private final @Nullable Authenticator authenticator;
   private final AtomicInteger clientConnectionCount = new AtomicInteger();
   private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
+  private final VersionNegotiator negotiator = new VersionNegotiator(Release.CURRENT);
   private volatile ClientMemory clientMemory =
       new ClientMemory(new MemoryBudget(Runtime.getRuntime().maxMemory() / 2));
   private volatile @Nullable UUID clusterId;
@@ -123,6 +128,11 @@ final class NettyNetwork implements Network {
     return () -> binding.channel().close().awaitUninterruptibly(CONNECT_TIMEOUT_MILLIS);
   }
 
+  @Override
+  public VersionNegotiator getNegotiator() {
+    return negotiator;
+  }
+
   void setClusterId(UUID newClusterId) {
     clusterId = newClusterId;
     node = true;
@@ -137,7 +147,17 @@ final class NettyNetwork implements Network {
   }
 
   Hello createHello(int endpoint, String token) {
-    return new Hello(endpoint, node, clusterId, token);
+    return new Hello(endpoint, node, clusterId, token, negotiator.getOffer());
+  }
+
+  /** Negotiates the protocol version, after {@link #checkCluster}. */
+  Agreement negotiate(Channel channel, Hello sent, Hello remote, boolean isPeerTrusted)
+      throws VersionMismatchException {
+    Agreement agreement =
+        negotiator.negotiate(sent.offer(), remote.offer(), isPeerTrusted && remote.node());
+    Runnable untrackAction = negotiator.trackConnection(remote.offer(), channel::close);
+    channel.closeFuture().addListener(unused -> untrackAction.run());
+    return agreement;
   }
 
   /** Checks the other side's cluster, and adopts it if this is a client that has met none yet. */

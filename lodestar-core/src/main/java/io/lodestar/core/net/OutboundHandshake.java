@@ -3,6 +3,7 @@ package io.lodestar.core.net;
 import com.google.common.base.Throwables;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.runtime.HandshakeException;
+import io.lodestar.core.version.VersionMismatchException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -66,6 +67,11 @@ final class OutboundHandshake extends HandshakeHandler {
   @Override
   void handleHello(Channel channel, Hello reply, ByteBuf remainder) throws CloseNotice {
     network.checkCluster(reply);
+    try {
+      connection.setAgreement(network.negotiate(channel, hello, reply, /* isPeerTrusted= */ true));
+    } catch (VersionMismatchException e) {
+      throw new CloseNotice(String.valueOf(e.getMessage()), e.isPermanent());
+    }
     completion.complete(null);
     connection.attach(channel);
     if (remainder.isReadable()) {

@@ -10,6 +10,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.version.Agreement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -97,9 +98,15 @@ public final class RpcServer implements ConnectionListener {
   public void onFrame(Connection connection, byte[] frame) {
     var reader = new ByteReader(frame);
     RpcFrames.RequestHeader header = RpcFrames.decodeHeader(reader);
+    Agreement agreement = connection.findAgreement();
     CompletableFuture<?> result =
         startCall(
-            header.method(), reader, new RpcContext(connection.getCaller(), header.timeoutNanos()));
+            header.method(),
+            reader,
+            new RpcContext(
+                connection.getCaller(),
+                header.timeoutNanos(),
+                agreement == null ? null : agreement.peerRelease()));
     activeCallCount++;
     result.whenCompleteAsync(
         (response, failure) -> {

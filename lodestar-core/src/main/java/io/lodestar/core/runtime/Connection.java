@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.security.Caller;
+import io.lodestar.core.version.Agreement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,11 @@ public interface Connection {
   /** Returns who opened an inbound connection. A transport without authentication trusts all. */
   default Caller getCaller() {
     return Caller.UNRESTRICTED;
+  }
+
+  /** Returns null until the handshake has ended, which precedes the first received frame. */
+  default @Nullable Agreement findAgreement() {
+    return null;
   }
 
   /** Closes after sending the queued frames. {@link ConnectionListener#onClose} follows later. */

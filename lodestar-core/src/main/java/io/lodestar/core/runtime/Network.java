@@ -1,5 +1,6 @@
 package io.lodestar.core.runtime;
 
+import io.lodestar.core.version.VersionNegotiator;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -53,4 +54,7 @@ public interface Network {
 
   /** Accepts connections on {@code address} until the result is closed. */
   Closeable listen(Address address, Acceptor acceptor) throws IOException;
+
+  /** Returns what decides the protocol versions of this process's connections. */
+  VersionNegotiator getNegotiator();
 }

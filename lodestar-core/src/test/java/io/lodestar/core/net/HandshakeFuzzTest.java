@@ -3,6 +3,8 @@ package io.lodestar.core.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.version.Release;
+import io.lodestar.core.version.VersionOffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -23,7 +25,8 @@ class HandshakeFuzzTest {
   @Test
   void damagedHelloIsDecodedOrMalformed() {
     fuzzDecoder(
-        new Hello(3, true, new UUID(1, 2), "token").encode(),
+        new Hello(3, true, new UUID(1, 2), "token", VersionOffer.ofClient(Release.CURRENT))
+            .encode(),
         frame -> {
           // A matching checksum lets the damage reach the fields.
           int end = frame.length - Integer.BYTES;

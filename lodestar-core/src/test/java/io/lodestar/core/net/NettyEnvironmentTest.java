@@ -15,6 +15,8 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.HandshakeException;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.version.Release;
+import io.lodestar.core.version.VersionOffer;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -288,7 +290,9 @@ class NettyEnvironmentTest {
   void refusesOversizedFrameAndForeignProtocol() throws Exception {
     listen((connection, frame) -> {});
     try (var socket = new Socket(address.host(), address.port())) {
-      byte[] hello = ByteBufUtil.getBytes(new Hello(0, false, null, "").encode());
+      byte[] hello =
+          ByteBufUtil.getBytes(
+              new Hello(0, false, null, "", VersionOffer.ofClient(Release.CURRENT)).encode());
       socket.getOutputStream().write(hello);
       assertThat(socket.getInputStream().readNBytes(hello.length)).isEqualTo(hello);
       socket
@@ -312,7 +316,7 @@ class NettyEnvironmentTest {
       var notice = new ByteReader(socket.getInputStream().readAllBytes());
       assertThat(-notice.readInt()).isEqualTo(notice.getRemaining());
       assertThat(notice.readBoolean()).as("permanent").isTrue();
-      assertThat(notice.readString()).contains("protocol version 1 is not supported; expected 4");
+      assertThat(notice.readString()).contains("handshake version 1 is not supported; expected 5");
     }
     assertThat(CloseNotice.decode(new byte[] {1, 2, 'n', 'o'}))
         .hasMessage("no (the server runs release 0.2.0 or earlier)");
@@ -344,7 +348,10 @@ class NettyEnvironmentTest {
           requests.add(frame);
           connection.send(frame, 0, frame.length);
         });
-    int helloLength = new Hello(0, false, null, "").encode().readableBytes();
+    int helloLength =
+        new Hello(0, false, null, "", VersionOffer.ofClient(Release.CURRENT))
+            .encode()
+            .readableBytes();
     // The server admits only two clients, and any number of nodes.
     client.setClusterId(new UUID(1, 1));
     helloLength += damagesResponse ? 0 : 2 * Long.BYTES;

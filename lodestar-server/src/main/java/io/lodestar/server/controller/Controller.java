@@ -9,6 +9,7 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.RevocationRpcs;
+import io.lodestar.core.admin.UpgradeRpcs;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -49,6 +50,7 @@ public final class Controller {
       TableAdmin tables,
       TableDropper dropper,
       NodeAdmin nodes,
+      UpgradeAdmin upgrades,
       PlacementDriver placement) {}
 
   private final NodeContext node;
@@ -82,6 +84,9 @@ public final class Controller {
         ControllerRpcs.REMOVE_NODE, (current, request) -> current.nodes().removeNode(request));
     registerRpc(
         ControllerRpcs.PREPARE_RESET, (current, request) -> current.nodes().prepareReset(request));
+    registerRpc(
+        UpgradeRpcs.FINALIZE_UPGRADE,
+        (current, request) -> current.upgrades().finalizeUpgrade(request));
     registerRpc(AdminRpcs.DRAIN_NODE, (current, request) -> current.nodes().drainNode(request));
     registerRpc(
         AdminRpcs.GET_GENERATION,
@@ -218,7 +223,8 @@ public final class Controller {
       LOG.info("Leading the controller in term {}", raftReplica.getTerm());
       var leadership = new Leadership(node, state, replica, age, planningExecutor);
       var dropper = new TableDropper(node.controlLoop(), leadership, state.getModules());
-      var placement = new PlacementDriver(node, leadership, raftReplica, downtime);
+      var upgrades = new UpgradeAdmin(leadership);
+      var placement = new PlacementDriver(node, leadership, raftReplica, downtime, upgrades);
       leader =
           new Leader(
               leadership,
@@ -226,6 +232,7 @@ public final class Controller {
               dropper,
               new NodeAdmin(
                   leadership, node.controlLoop(), node.config().get(Settings.COMPLETE_NODE_COUNT)),
+              upgrades,
               placement);
       state.getModules().forEach(ControllerModule::onLeadershipGained);
       placement.runRound();

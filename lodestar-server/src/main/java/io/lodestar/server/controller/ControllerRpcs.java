@@ -12,6 +12,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.version.Release;
 import io.lodestar.raft.Configuration;
 import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.replication.Replica;
@@ -107,6 +108,7 @@ public final class ControllerRpcs {
    * @param lostNodeIds nodes that were declared lost and are still members in its metadata
    * @param unknownSchemaTableIds tables of which a replica has a column that its metadata lacks
    * @param spareIndexGroupIds buckets that it is leaving, and of which it has an index
+   * @param requiredVersion the cluster version that it has stored, and below which it cannot start
    */
   public record NodeReport(
       NodeInfo node,
@@ -120,13 +122,16 @@ public final class ControllerRpcs {
       List<Integer> lostNodeIds,
       List<Integer> unknownSchemaTableIds,
       List<Long> spareIndexGroupIds,
-      ServiceReport service) {
+      ServiceReport service,
+      Release release,
+      int requiredVersion) {
     /** An incomplete report fails its call, and not the leader's next round. */
     public NodeReport {
       requireNonNull(lostNodeIds);
       requireNonNull(unknownSchemaTableIds);
       requireNonNull(spareIndexGroupIds);
       requireNonNull(service);
+      requireNonNull(release);
     }
   }
 
@@ -166,7 +171,11 @@ public final class ControllerRpcs {
   public record MetadataUpdate(byte @Nullable [] delta) {}
 
   /** Asks for membership. A node id of {@link NodeInfo#NO_NODE} asks for the next unused one. */
-  public record Join(NodeInfo node, NodeState state) {}
+  public record Join(NodeInfo node, NodeState state, Release release) {
+    public Join {
+      requireNonNull(release);
+    }
+  }
 
   /** Succeeds only on the leader. */
   static final RpcMethod<Empty, Empty> PING =

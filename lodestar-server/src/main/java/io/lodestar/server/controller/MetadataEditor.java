@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.BucketPlacement.Phase;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ClusterVersion;
 import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
@@ -15,6 +16,7 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.version.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class MetadataEditor {
   private final Set<String> revokedCallers;
   private BucketPlacement controller;
   private int lastTableId;
+  private ClusterVersion clusterVersion;
   private boolean changed;
 
   public MetadataEditor(ClusterMetadata base) {
@@ -48,6 +51,7 @@ public final class MetadataEditor {
     revokedCallers = new TreeSet<>(base.revokedCallers());
     controller = base.controller();
     lastTableId = base.lastTableId();
+    clusterVersion = base.clusterVersion();
   }
 
   /**
@@ -69,8 +73,36 @@ public final class MetadataEditor {
   }
 
   public void putNode(NodeInfo node, NodeState state) {
-    nodes.put(node.id(), new NodeMetadata(node, state, isPartial(node.id()), version));
+    NodeMetadata old = nodes.get(node.id());
+    nodes.put(
+        node.id(),
+        new NodeMetadata(
+            node, state, isPartial(node.id()), version, old == null ? null : old.release()));
     changed = true;
+  }
+
+  void setRelease(int nodeId, Release release) {
+    NodeMetadata old = nodes.get(nodeId);
+    if (old != null && !release.equals(old.release())) {
+      nodes.put(nodeId, new NodeMetadata(old.info(), old.state(), old.partial(), version, release));
+      changed = true;
+    }
+  }
+
+  /** Raises the version that every node's release must support. */
+  void requireClusterVersion(int required) {
+    if (required > clusterVersion.required()) {
+      clusterVersion = new ClusterVersion(clusterVersion.active(), required);
+      changed = true;
+    }
+  }
+
+  /** Raises the version whose formats the nodes write. */
+  void activateClusterVersion(int active) {
+    if (active > clusterVersion.active()) {
+      clusterVersion = new ClusterVersion(active, clusterVersion.required());
+      changed = true;
+    }
   }
 
   /** Sets whether a node receives only the placement of the buckets that it hosts. */
@@ -81,7 +113,7 @@ public final class MetadataEditor {
         nodeId);
     if (partial != isPartial(nodeId)) {
       NodeMetadata old = requireNonNull(nodes.get(nodeId));
-      nodes.put(nodeId, new NodeMetadata(old.info(), old.state(), partial, version));
+      nodes.put(nodeId, new NodeMetadata(old.info(), old.state(), partial, version, old.release()));
       changed = true;
     }
   }
@@ -183,7 +215,8 @@ public final class MetadataEditor {
         nodes,
         tables,
         /* partial= */ false,
-        List.copyOf(revokedCallers));
+        List.copyOf(revokedCallers),
+        clusterVersion);
   }
 
   private boolean isPartial(int nodeId) {

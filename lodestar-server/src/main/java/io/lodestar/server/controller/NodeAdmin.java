@@ -184,6 +184,12 @@ final class NodeAdmin {
   private void addNode(MetadataEditor editor, ControllerRpcs.Join request) {
     ClusterMetadata metadata = editor.build();
     NodeInfo node = request.node();
+    int requiredVersion = metadata.clusterVersion().required();
+    if (!request.release().supportsVersion(requiredVersion)) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          request.release().describeUnsupportedVersion(requiredVersion));
+    }
     if (metadata.findMember(node.address()) != null) {
       return;
     }
@@ -196,6 +202,7 @@ final class NodeAdmin {
     }
     editor.putNode(
         new NodeInfo(nodeId, node.address(), node.rack(), node.shardCount()), request.state());
+    editor.setRelease(nodeId, request.release());
     editor.setPartial(nodeId, metadata.listCompleteNodes().size() >= completeNodeCount);
     LOG.info("Adding node {} at {}", nodeId, node.address());
   }

@@ -10,6 +10,7 @@ import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.version.Release;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -42,7 +43,8 @@ public final class NodeRpcs {
       byte @Nullable [] delta,
       List<Integer> lostNodeIds,
       long metadataVersion,
-      List<Address> deltaSources) {
+      List<Address> deltaSources,
+      Release release) {
     Description withDelta(byte @Nullable [] newDelta) {
       return new Description(
           node,
@@ -52,7 +54,8 @@ public final class NodeRpcs {
           newDelta,
           lostNodeIds,
           metadataVersion,
-          List.of());
+          List.of(),
+          release);
     }
   }
 

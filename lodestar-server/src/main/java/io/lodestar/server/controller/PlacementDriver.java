@@ -55,6 +55,7 @@ final class PlacementDriver {
   private final DowntimeMeter downtime;
   private final Set<Integer> silentNodes = new HashSet<>();
   private final SilentNodeUpdater silentNodeUpdater;
+  private final UpgradeAdmin upgrades;
   private @Nullable PlannedState plannedState;
   private long roundCount;
 
@@ -62,7 +63,9 @@ final class PlacementDriver {
       NodeContext node,
       Leadership leadership,
       Replica controllerReplica,
-      DowntimeModule downtimeModule) {
+      DowntimeModule downtimeModule,
+      UpgradeAdmin upgrades) {
+    this.upgrades = upgrades;
     this.node = node;
     this.leadership = leadership;
     this.controllerReplica = controllerReplica;
@@ -79,6 +82,7 @@ final class PlacementDriver {
     downtime.updateLog(leadership.getMetadata());
     silentNodeUpdater.updateNextNode(leadership.getMetadata(), silentNodes);
     recordReports()
+        .thenCompose(_ -> upgrades.continueFinalization())
         .thenCompose(_ -> planMoves())
         .whenComplete(
             (_, failure) -> {
@@ -129,10 +133,7 @@ final class PlacementDriver {
         });
     List<NodeReport> reports =
         tracker.listLiveReports().stream()
-            .filter(
-                report ->
-                    !report.lostNodeIds().isEmpty()
-                        || !report.node().equals(metadata.findNode(report.node().id())))
+            .filter(report -> !report.lostNodeIds().isEmpty() || !isRecorded(report, metadata))
             .toList();
     if (settledGroups.isEmpty() && reports.isEmpty()) {
       return completedFuture(Empty.INSTANCE);
@@ -143,9 +144,17 @@ final class PlacementDriver {
               .filter(groupId -> editor.getBase().findPlacement(groupId) != null)
               .forEach(editor::markStable);
           reports.forEach(report -> updateNode(editor, report.node()));
+          reports.forEach(report -> editor.setRelease(report.node().id(), report.release()));
           reports.forEach(
               report -> report.lostNodeIds().forEach(nodeId -> markLost(editor, nodeId)));
         });
+  }
+
+  private static boolean isRecorded(NodeReport report, ClusterMetadata metadata) {
+    NodeMetadata known = metadata.nodes().get(report.node().id());
+    return known != null
+        && known.info().equals(report.node())
+        && report.release().equals(known.release());
   }
 
   private static boolean hasSettled(BucketPlacement placement, @Nullable LeaderReport report) {

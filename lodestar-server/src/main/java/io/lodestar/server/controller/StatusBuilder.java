@@ -178,7 +178,8 @@ public final class StatusBuilder {
         tables,
         health,
         problems,
-        advisor.listAdvice());
+        advisor.listAdvice(),
+        UpgradeAssessor.assessUpgrade(metadata, tracker, controllerLeaderId != NodeInfo.NO_NODE));
   }
 
   private Stream<NodeStatus> filterNodes(
@@ -417,6 +418,7 @@ public final class StatusBuilder {
         replicaCounts.get(nodeId),
         leaderCounts.get(nodeId),
         report == null ? 0 : report.recoveringCount(),
-        report == null ? 0 : report.diskFreeBytes());
+        report == null ? 0 : report.diskFreeBytes(),
+        UpgradeAssessor.findRelease(node, tracker));
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.MinClientVersionOption;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.TableDrop;
@@ -54,6 +55,11 @@ final class TableAdmin {
   TableAdmin(Leadership leadership, Collection<ControllerModule> modules) {
     this.leadership = leadership;
     this.modules = modules;
+    optionValidators.put(
+        MinClientVersionOption.NAME,
+        value -> {
+          var _ = MinClientVersionOption.parseVersion(value);
+        });
     modules.forEach(module -> optionValidators.putAll(module.getTableOptions()));
   }
 
@@ -289,6 +295,7 @@ final class TableAdmin {
         request,
         editor -> {
           TableInfo table = update.apply(selector.apply(editor));
+          MinClientVersionOption.checkChange(editor.getBase(), table);
           editor.updateTable(table);
           return table;
         });
@@ -326,6 +333,7 @@ final class TableAdmin {
             .withReusesName(wasNameUsed(request.table()));
     checkName(metadata, table);
     checkLimits(metadata, table);
+    MinClientVersionOption.checkChange(metadata, table);
     List<NodeInfo> nodes =
         metadata.getMembers().stream()
             .filter(

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.MinClientVersionOption;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
@@ -157,6 +158,7 @@ final class PlanHandler {
   private TableInfo resolveTable(TableReference reference, RpcContext context) {
     TableInfo table = checkTableExists(service.getNode().metadata().get(), reference);
     context.checkPermission(Permission.READ, table.name());
+    MinClientVersionOption.checkCaller(table, context);
     return table;
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.MinClientVersionOption;
 import io.lodestar.core.admin.RevocationRpcs;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableRouting;
@@ -116,6 +117,7 @@ final class AdminService {
                     .formatted(node.self().id(), request.table()));
           }
           TableMetadata table = metadata.getTable(name);
+          MinClientVersionOption.checkCaller(table.info(), context);
           return completeNodes
               .fetchPlacement(metadata, table, request.getQuery(table.info()))
               .thenApply(

@@ -15,13 +15,15 @@ import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.version.Release;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeRpcs.Description;
 import io.lodestar.server.history.store.MemberRegistry;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -187,18 +189,19 @@ public final class ClusterInitializer {
             });
   }
 
-  private static List<NodeInfo> listFounders(List<Description> seeds) {
-    List<NodeInfo> founders = new ArrayList<>();
+  private static Map<NodeInfo, Release> listFounders(List<Description> seeds) {
+    Map<NodeInfo, Release> founders = new LinkedHashMap<>();
     for (Description seed : seeds) {
       NodeInfo node = seed.node();
       int nodeId = node.id() != NodeInfo.NO_NODE ? node.id() : founders.size() + 1;
-      if (founders.stream()
+      if (founders.keySet().stream()
           .anyMatch(other -> other.id() == nodeId || other.address().equals(node.address()))) {
         throw new RpcException(
             RpcError.FAILED_PRECONDITION,
             "two seeds have node.id=" + nodeId + " or address=" + node.address());
       }
-      founders.add(new NodeInfo(nodeId, node.address(), node.rack(), node.shardCount()));
+      founders.put(
+          new NodeInfo(nodeId, node.address(), node.rack(), node.shardCount()), seed.release());
     }
     return founders;
   }

@@ -13,6 +13,7 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.version.Release;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.ServerConfig;
@@ -61,6 +62,7 @@ final class Joiner {
   private final RpcClient client;
   private final MemberRegistry registry;
   private final NodeInfo candidate;
+  private final Release release;
   private final List<Address> seeds;
   private final NodeStore.@Nullable Identity identity;
   private final Consumer<String> waitReasonConsumer;
@@ -91,6 +93,7 @@ final class Joiner {
     // These connections open before the transport has the cluster id, so they end with the join.
     client = new RpcClient(network, loop);
     candidate = describeCandidate(config);
+    release = network.getNegotiator().getRelease();
     seeds = config.get(Settings.SEEDS);
     expectedClusterId =
         identity != null ? identity.clusterId() : config.get(Settings.CLUSTER_ID).orElse(null);
@@ -278,7 +281,9 @@ final class Joiner {
     NodeState state = config.get(Settings.WORKER) ? NodeState.WORKER : NodeState.ACTIVE;
     return new LeaderClient(NodeInfo.NO_NODE, loop, new RpcServer(loop), client, () -> metadata)
         .callLeader(
-            ControllerRpcs.JOIN, new ControllerRpcs.Join(candidate, state), JOIN_TIMEOUT_NANOS)
+            ControllerRpcs.JOIN,
+            new ControllerRpcs.Join(candidate, state, release),
+            JOIN_TIMEOUT_NANOS)
         .thenApply(update -> decodeMetadata(requireNonNull(update.delta())))
         .thenCompose(this::becomeMember);
   }

@@ -72,6 +72,7 @@ public final class Node {
   private final Executor storeExecutor;
   private final MemoryBudget memory;
   private final NodeStore store;
+  private final VersionGuard versionGuard;
   private final MemberRegistry registry;
   private final RpcServer rpcServer;
   private final RpcClient rpcClient;
@@ -95,6 +96,13 @@ public final class Node {
     loop = environment.newEventLoop("control");
     storeExecutor = environment.newBlockingExecutor("metadata", 1);
     store = new NodeStore(resources.diskScheduler().getDisk(), config.get(Settings.DATA_DIRECTORY));
+    versionGuard =
+        new VersionGuard(
+            environment.getNetwork().getNegotiator(),
+            store,
+            storeExecutor,
+            loop,
+            listener::onFailure);
     registry =
         new MemberRegistry(resources.blobs(), environment.newBlockingExecutor("registry", 1), loop);
     rpcServer = new RpcServer(loop);
@@ -202,6 +210,7 @@ public final class Node {
   }
 
   private StoredState readStoredState() throws IOException {
+    store.readClusterVersion().ifPresent(versionGuard::requireVersion);
     NodeStore.Identity identity = store.readIdentity();
     return identity == null
         ? new StoredState(null, null, List.of())
@@ -238,6 +247,7 @@ public final class Node {
   private CompletableFuture<ClusterMetadata> storeMembership(Joiner.Membership membership) {
     rpcServer.setStartingReason(STARTING_REASON);
     ClusterMetadata metadata = membership.metadata();
+    versionGuard.checkMetadata(metadata);
     // A node that returns with a new disk keeps its shard count, by which its peers address it.
     NodeInfo joined = requireNonNull(metadata.findMember(self.address()));
     var identity =
@@ -295,6 +305,7 @@ public final class Node {
     if (metadata.hasNodeLeft(self.id()) || lostNodes.contains(self.id())) {
       throw new NodeRemovedException(self.id());
     }
+    versionGuard.adoptMetadata(metadata);
     if (config.get(Settings.WORKER) && !metadata.isNodeInState(self.id(), NodeState.WORKER)) {
       throw new ConfigException(
           "worker=true, but node "
@@ -345,13 +356,23 @@ public final class Node {
     acceptor.setMember(opened);
     rpcServer.setStartingReason(null);
     LOG.info(
-        "Started node {} of cluster {} with {} shards", self.id(), clusterId, self.shardCount());
+        "Started node {} of cluster {} with {} shards and {}",
+        self.id(),
+        clusterId,
+        self.shardCount(),
+        versionGuard.getRelease());
     listener.onStarted();
   }
 
   private void onMetadataChanged() {
     MetadataCache current = requireNonNull(cache);
     Member started = member;
+    try {
+      versionGuard.adoptMetadata(current.getMetadata());
+    } catch (UnsupportedVersionException e) {
+      listener.onFailure(e);
+      return;
+    }
     listener.onRevocationsUpdated(current.getMetadata().revokedCallers());
     if (current.hasNodeLeft(self.id())) {
       listener.onFailure(new NodeRemovedException(self.id()));
@@ -384,7 +405,8 @@ public final class Node {
         cache == null ? null : cache.getDelta(request.knownVersion(), request.nodeId()),
         cache == null ? List.of() : cache.listUnrecordedLostNodes(),
         cache == null ? 0 : cache.getMetadata().version(),
-        cache == null ? List.of() : cache.listDeltaSources(request.knownVersion()));
+        cache == null ? List.of() : cache.listDeltaSources(request.knownVersion()),
+        versionGuard.getRelease());
   }
 
   private CompletableFuture<?> stopOnce() {

@@ -1,6 +1,7 @@
 package io.lodestar.server.node;
 
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.version.VersionOffer;
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
@@ -78,6 +79,7 @@ final class NodeReporter {
 
   private FullReport mergeReports(
       List<ShardAgent.Report> reports, DiskState diskState, long metadataVersion) {
+    VersionOffer offer = node.environment().getNetwork().getNegotiator().getOffer();
     return new FullReport(
         new NodeReport(
             node.self(),
@@ -97,7 +99,9 @@ final class NodeReporter {
             reports.stream().flatMap(report -> report.spareIndexGroupIds().stream()).toList(),
             reports.stream()
                 .map(ShardAgent.Report::service)
-                .reduce(checkNodeServices(diskState), ServiceReport::mergeWith)),
+                .reduce(checkNodeServices(diskState), ServiceReport::mergeWith),
+            offer.release(),
+            offer.requiredVersion()),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
 

@@ -9,6 +9,7 @@ import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.version.Release;
 import io.lodestar.server.controller.MetadataCodec;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskFile;
@@ -17,9 +18,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,10 @@ final class NodeStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
   private static final String LOST_NODE_PREFIX = "lost-node-";
+
+  /** Permanent, so that every release finds the version before it reads any other file. */
+  private static final String CLUSTER_VERSION_PREFIX = "cluster-version-";
+
   private static final int FORMAT_VERSION = 2;
   private static final int MIN_REWRITE_BYTES = 64 << 10;
   static final long UNKNOWN_VERSION = Long.MAX_VALUE;
@@ -51,6 +58,7 @@ final class NodeStore {
   private final Path dataLossFile;
 
   private volatile boolean hasEverLostData;
+  private int clusterVersion = Release.FIRST_VERSION;
 
   /**
    * No replica has acted on a later version of the metadata. A new directory may replace one that
@@ -69,6 +77,30 @@ final class NodeStore {
     versionFile = directory.resolve("metadata-version");
     lostNodesFile = directory.resolve("lost-nodes");
     dataLossFile = directory.resolve("data-loss");
+  }
+
+  /** Returns the highest required cluster version that was stored, or none for a new directory. */
+  OptionalInt readClusterVersion() throws IOException {
+    if (!disk.exists(identityFile)) {
+      return OptionalInt.empty();
+    }
+    List<String> names = disk.listDirectory(directory);
+    clusterVersion =
+        streamFileNumbers(names, CLUSTER_VERSION_PREFIX).reduce(clusterVersion, Math::max);
+    if (clusterVersion > Release.FIRST_VERSION) {
+      // A killed process may have created the file without a sync.
+      disk.syncDirectory(directory);
+    }
+    return OptionalInt.of(clusterVersion);
+  }
+
+  /** Stores the version in the name of an empty file, which needs no block and cannot be torn. */
+  void raiseClusterVersion(int version) throws IOException {
+    if (version > clusterVersion) {
+      createFileIfAbsent(CLUSTER_VERSION_PREFIX + version);
+      disk.syncDirectory(directory);
+      clusterVersion = version;
+    }
   }
 
   /** Returns null for a new data directory. */
@@ -170,11 +202,7 @@ final class NodeStore {
     for (byte[] record : readRecords(lostNodesFile)) {
       nodeIds.addAll(Json.decode(record, LostNodes.class).nodeIds());
     }
-    for (String name : disk.listDirectory(directory)) {
-      if (name.matches(LOST_NODE_PREFIX + "\\d{1,9}")) {
-        nodeIds.add(Integer.valueOf(name.substring(LOST_NODE_PREFIX.length())));
-      }
-    }
+    streamFileNumbers(disk.listDirectory(directory), LOST_NODE_PREFIX).forEach(nodeIds::add);
     return List.copyOf(nodeIds);
   }
 
@@ -189,10 +217,7 @@ final class NodeStore {
     } catch (IOException e) {
       LOG.warn("Cannot write {}; using empty files: {}", lostNodesFile, e.toString());
       for (int nodeId : nodeIds) {
-        Path file = directory.resolve(LOST_NODE_PREFIX + nodeId);
-        if (!disk.exists(file)) {
-          disk.createFile(file).close();
-        }
+        createFileIfAbsent(LOST_NODE_PREFIX + nodeId);
       }
       disk.syncDirectory(directory);
     }
@@ -218,7 +243,21 @@ final class NodeStore {
     return disk.getFreeBytes(directory);
   }
 
+  private void createFileIfAbsent(String name) throws IOException {
+    Path file = directory.resolve(name);
+    if (!disk.exists(file)) {
+      disk.createFile(file).close();
+    }
+  }
+
+  private static IntStream streamFileNumbers(List<String> names, String prefix) {
+    return names.stream()
+        .filter(name -> name.matches(prefix + "\\d{1,9}"))
+        .mapToInt(name -> Integer.parseInt(name.substring(prefix.length())));
+  }
+
   private void raiseHighestVersion(ClusterMetadata metadata) throws IOException {
+    raiseClusterVersion(metadata.clusterVersion().required());
     if (metadata.version() > highestVersion) {
       writeHighestVersion(metadata.version());
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.security.PrivateFiles;
+import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.Machine;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
@@ -71,6 +72,8 @@ public final class ServerMain {
         }
         case IOException failure -> throw failure;
         case UncheckedIOException failure -> throw new IOException(failure.getMessage(), failure);
+        case UnsupportedVersionException refusal ->
+            throw new ConfigException(String.valueOf(refusal.getMessage()), refusal);
         case RpcException refusal -> throw new IOException(refusal.getMessage(), refusal);
         case RuntimeException failure -> throw failure;
         case Throwable failure -> throw new IllegalStateException(failure);

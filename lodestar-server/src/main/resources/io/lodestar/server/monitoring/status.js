@@ -30,10 +30,12 @@ function renderNodes(cluster, activity) {
       formatNumber(rates?.writes),
       formatNumber(rates?.lookups),
       member.live ? formatBytes(member.diskFreeBytes) : UNKNOWN,
+      member.release?.name ?? UNKNOWN,
     ];
     return createElement("tr", member.live ? "" : "down", ...cells.map((text) => createElement("td", "", String(text))));
   });
   updateChildren(getElement("nodes").tBodies[0], rows);
+  updateChildren(getElement("upgrade"), [cluster.upgrade.message]);
 }
 
 function renderSummary(text, className) {

@@ -7,6 +7,7 @@ import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.core.version.Release;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
@@ -90,7 +91,9 @@ class NodeTrackerTest {
             List.of(),
             List.of(),
             List.of(),
-            ServiceReport.HEALTHY);
+            ServiceReport.HEALTHY,
+            Release.CURRENT,
+            Release.FIRST_VERSION);
     tracker.recordReport(new FullReport(report, leaders));
   }
 
@@ -110,7 +113,9 @@ class NodeTrackerTest {
                 lostNodeIds,
                 List.of(),
                 List.of(),
-                ServiceReport.HEALTHY),
+                ServiceReport.HEALTHY,
+                Release.CURRENT,
+                Release.FIRST_VERSION),
             List.of(
                 new LeaderReport(
                     GROUP_ID,

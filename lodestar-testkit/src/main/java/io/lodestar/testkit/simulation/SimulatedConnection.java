@@ -8,8 +8,13 @@ import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.HandshakeException;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.runtime.SharedFrame;
+import io.lodestar.core.version.Agreement;
+import io.lodestar.core.version.VersionMismatchException;
+import io.lodestar.core.version.VersionNegotiator;
+import io.lodestar.core.version.VersionOffer;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -35,12 +40,18 @@ final class SimulatedConnection implements Connection {
   private final SimulatedProcess process;
   private final ArrayDeque<Packet> packets = new ArrayDeque<>();
   private final SimulatedSender sender;
+
+  /** What this end says in its handshake, which may be outdated on arrival. */
+  private final VersionOffer offer;
+
   private @Nullable ConnectionListener listener;
   private @Nullable EventLoop loop;
 
   /** Null until the connection is accepted. */
   private @Nullable SimulatedConnection peer;
 
+  private @Nullable Agreement agreement;
+  private Runnable untrackAction = () -> {};
   private long queuedBytes;
   private long acknowledgedByteCount;
   private @Nullable BorrowingReceiver borrowingReceiver;
@@ -66,6 +77,7 @@ final class SimulatedConnection implements Connection {
     this.process = process;
     network = simulation.getNetwork();
     sender = new SimulatedSender(simulation, process.getHost(), this::reportProgress);
+    offer = getNegotiator(process).getOffer();
     network.onOpened(this);
   }
 
@@ -163,6 +175,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public @Nullable Agreement findAgreement() {
+    return agreement;
+  }
+
+  @Override
   public void close() {
     if (!closed) {
       addPacket(null);
@@ -222,6 +239,20 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
+    VersionOffer acceptorOffer = getNegotiator(socket.process()).getOffer();
+    Agreement acceptorAgreement = null;
+    try {
+      acceptorAgreement =
+          getNegotiator(socket.process()).negotiate(acceptorOffer, offer, /* isPeerMember= */ true);
+    } catch (VersionMismatchException _) {
+      // This end derives the same refusal below.
+    }
+    try {
+      agreement = getNegotiator(process).negotiate(offer, acceptorOffer, /* isPeerMember= */ true);
+    } catch (VersionMismatchException e) {
+      finish(new HandshakeException(String.valueOf(e.getMessage()), e.isPermanent()));
+      return;
+    }
     if (socket.acceptor().getEventLoop(endpoint) == null) {
       finish(new IOException("endpoint " + endpoint + " was refused"));
       return;
@@ -229,10 +260,18 @@ final class SimulatedConnection implements Connection {
     var accepted = new SimulatedConnection(simulation, socket.process());
     accepted.peer = this;
     accepted.inbound = true;
+    accepted.agreement = acceptorAgreement;
     accepted.loop = socket.acceptor().getEventLoop(endpoint);
     peer = accepted;
     accepted.listener = socket.acceptor().accept(endpoint, accepted);
+    accepted.untrackAction =
+        getNegotiator(socket.process()).trackConnection(offer, accepted::reset);
+    untrackAction = getNegotiator(process).trackConnection(acceptorOffer, this::reset);
     startDelivery();
+  }
+
+  private static VersionNegotiator getNegotiator(SimulatedProcess process) {
+    return process.getNetwork().getNegotiator();
   }
 
   private void addPacket(byte @Nullable [] frame) {
@@ -354,6 +393,7 @@ final class SimulatedConnection implements Connection {
     if (!closed) {
       closed = true;
       network.onClosed(this);
+      untrackAction.run();
       runInProcess(() -> requireNonNull(listener).onClose(this, cause));
     }
   }

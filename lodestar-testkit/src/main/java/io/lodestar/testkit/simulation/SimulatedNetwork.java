@@ -9,6 +9,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.HeapFrame;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.runtime.SharedFrame;
+import io.lodestar.core.version.VersionNegotiator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -185,8 +186,13 @@ public final class SimulatedNetwork {
     return new HeapFrame(Bytes.concat(parts.toArray(byte[][]::new)), () -> openSharedFrameCount--);
   }
 
-  Network attach(SimulatedProcess process) {
+  Network attach(SimulatedProcess process, VersionNegotiator negotiator) {
     return new Network() {
+      @Override
+      public VersionNegotiator getNegotiator() {
+        return negotiator;
+      }
+
       @Override
       public Connection connect(
           EventLoop loop, Address address, int endpoint, ConnectionListener listener) {

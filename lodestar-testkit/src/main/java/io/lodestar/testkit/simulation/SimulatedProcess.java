@@ -3,6 +3,8 @@ package io.lodestar.testkit.simulation;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.version.Release;
+import io.lodestar.core.version.VersionNegotiator;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,13 +45,14 @@ public final class SimulatedProcess implements Environment {
   private boolean running = true;
   private boolean paused;
 
-  SimulatedProcess(Simulation simulation, SimulatedHost host, SplittableRandom random) {
+  SimulatedProcess(
+      Simulation simulation, SimulatedHost host, SplittableRandom random, Release release) {
     this.simulation = simulation;
     this.host = host;
     this.random = random;
     host.powered = true;
     nanoTimeOffset = random.nextLong(-1L << 50, 1L << 50);
-    network = simulation.getNetwork().attach(this);
+    network = simulation.getNetwork().attach(this, new VersionNegotiator(release));
     haltHandler = (reason, cause) -> simulation.fail(this + " halted: " + reason, cause);
   }
 

@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.version.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -101,7 +102,12 @@ public final class Simulation {
    * Starts a process on {@code host}, which is also the host name of the addresses it listens on.
    */
   public SimulatedProcess startProcess(String host) {
-    return new SimulatedProcess(this, network.getHost(host), random.split());
+    return startProcess(host, Release.CURRENT);
+  }
+
+  /** Starts a process that negotiates and finalizes as {@code release} would. */
+  public SimulatedProcess startProcess(String host, Release release) {
+    return new SimulatedProcess(this, network.getHost(host), random.split(), release);
   }
 
   /** Runs {@code action} after {@code delay}, outside any process. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ClusterVersion;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -83,7 +84,8 @@ class TransactionChecksTest {
             new TreeMap<>(),
             tablesById,
             false,
-            List.of()));
+            List.of(),
+            ClusterVersion.FIRST));
   }
 
   private static TableInfo createTable(int id, String name) {

@@ -11,6 +11,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.version.Release;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.parquet.RangeSource;
 import io.lodestar.server.bucket.Bucket;
@@ -72,6 +73,7 @@ public final class SimulatedCluster {
   private final Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
   private List<String> clientRacks = List.of("");
   private int clientCount;
+  private Release release = Release.CURRENT;
 
   /** Starts {@code nodeCount} nodes with {@code overrides} as settings, and waits for them. */
   public SimulatedCluster(Simulation simulation, int nodeCount, Map<String, String> overrides) {
@@ -160,7 +162,7 @@ public final class SimulatedCluster {
     List<Address> addresses = new ArrayList<>(listAddresses(nodes.size()));
     Collections.rotate(addresses, 1 - firstNode.getId());
     String host = "client" + ++clientCount;
-    SimulatedProcess process = simulation.startProcess(host);
+    SimulatedProcess process = simulation.startProcess(host, release);
     Lodestar client =
         Lodestar.connectToCluster(
             ClientConfig.of(addresses)
@@ -170,6 +172,11 @@ public final class SimulatedCluster {
             process.newEventLoop("client"));
     getContext(client).setFileOpener(this::openBlob);
     return new SimulatedClient(host, process, client);
+  }
+
+  /** Sets the release of the nodes and clients that are added from now on. */
+  public void setRelease(Release newRelease) {
+    release = newRelease;
   }
 
   /** Gives the next clients these racks in turn. An empty one is none. */
@@ -329,7 +336,7 @@ public final class SimulatedCluster {
   @CanIgnoreReturnValue
   private SimulatedNode startNode(List<Address> seeds) {
     setSeeds(seeds);
-    var node = new SimulatedNode(nodes.size() + 1, simulation, blobs, settings);
+    var node = new SimulatedNode(nodes.size() + 1, simulation, blobs, settings, release);
     nodes.add(node);
     node.start();
     return node;

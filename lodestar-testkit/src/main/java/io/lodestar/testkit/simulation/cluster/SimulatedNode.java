@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.version.Release;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.config.Machine;
@@ -16,6 +17,7 @@ import io.lodestar.server.controller.Controller;
 import io.lodestar.server.node.Node;
 import io.lodestar.server.node.NodeRemovedException;
 import io.lodestar.server.node.NodeResources;
+import io.lodestar.server.node.UnsupportedVersionException;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -57,6 +59,8 @@ public final class SimulatedNode {
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk witnessDisk = new MemoryDisk();
   private String mountPoint = "";
+  private Release release;
+  private @Nullable String versionRefusal;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private MemoryDisk.FaultInjector diskFault = MemoryDisk.FaultInjector.NONE;
@@ -65,8 +69,14 @@ public final class SimulatedNode {
   private boolean powerLossPending;
   private boolean removed;
 
-  SimulatedNode(int id, Simulation simulation, MemoryFileIO blobs, Map<String, String> settings) {
+  SimulatedNode(
+      int id,
+      Simulation simulation,
+      MemoryFileIO blobs,
+      Map<String, String> settings,
+      Release release) {
     this.id = id;
+    this.release = release;
     this.simulation = simulation;
     this.blobs = new SimulatedMount(simulation, blobs);
     this.settings = settings;
@@ -116,7 +126,8 @@ public final class SimulatedNode {
       return;
     }
     applyPowerLoss();
-    SimulatedProcess started = simulation.startProcess(getHostName());
+    SimulatedProcess started = simulation.startProcess(getHostName(), release);
+    versionRefusal = null;
     process = started;
     started.setHaltHandler(this::onHalt);
     disk.setFaultInjector(
@@ -156,6 +167,9 @@ public final class SimulatedNode {
                 } else {
                   simulation.schedule(exitDelay, started::kill);
                 }
+              } else if (cause instanceof UnsupportedVersionException) {
+                versionRefusal = cause.getMessage();
+                started.kill();
               } else {
                 started.halt("the node failed: " + cause, cause);
               }
@@ -197,6 +211,20 @@ public final class SimulatedNode {
     kill();
     powerLossPending = false;
     disk = replacement;
+  }
+
+  /** Sets the release of the starts from now on. */
+  public void setRelease(Release newRelease) {
+    release = newRelease;
+  }
+
+  public Release getRelease() {
+    return release;
+  }
+
+  /** Returns why the last process has exited, if its release lacks the cluster's version. */
+  public Optional<String> findVersionRefusal() {
+    return Optional.ofNullable(versionRefusal);
   }
 
   /** Sets the heap, which limits the node's replicas, from its next start. */
