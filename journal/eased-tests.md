@@ -19,10 +19,14 @@ The rule is that a test which is itself wrong is replaced by one as strict. Wher
 | The same, in the simulator | They were excused from the start of the run to its final check | Only for attempts that overlap the fault or start within 3 s of its end |
 | `HttpRepetitionIT` | The repetition of a truncated write was no longer tested | The precise form is refused, before and after the truncated one, whose key keeps its result. Release 0.3.0 accepted it as a repetition, only for programs of 0.2.0. |
 | Flink's `QueryRun` | Any refusal could remove any feature of the query, and one planner fault was skipped by its message | A refusal must be one that the manual lists for a feature of that query. Each planner fault must recur with another connector. |
-| `UnsafeOptionsIT.savepointNeedsTheEarlierColumnsOfItsSink` | It accepted any of three failures | Each case names its own, and the refused job must leave the table unchanged although a delete is waiting. One case has two, since Flink's materializer and the sink both refuse; expecting only the sink's failed under load. |
+| `UnsafeOptionsIT.savepointNeedsTheEarlierColumnsOfItsSink` | It accepted any of three failures | Each case names its own, and the refused job must leave the table unchanged although a delete is waiting. Flink's materializer refuses one case too, and could fail first. A state backend of the test now blocks its restore, so only the sink's refusal passes. |
+| The same test's last job | It could restart | All of its jobs have one subtask and no restarts. The restart came from a subtask without buckets, which finished during the stop. |
 | `RetractionIT.checkUpdatesThatOvertakeRetractions` | It slept 1.5 s for the overtaking rows | It waits until the materializer's counter shows every row that the joins sent. |
 | `KafkaFaultIT` | It waited for the gateways' new epoch before the group's consumer started | It checks the epoch afterwards, so the consumer can meet outdated metadata. |
 | `SharedChannelScenarioTest` | It allowed three more connections than nodes, for control calls | It counts only data connections, and requires exactly one for each node. |
+| `SharedConnectionTest` | It was deleted with its class | `ClientConnectionTest` covers the same behavior on `ClientConnection`, `ShardChannel` and two real shards. Each of 14 mutations of those classes fails it. |
+| `MemoryBudgetIT` with 1,500 connections | It read pages instead of cached rows, whose buffers no pool counts | It reads both. The cached rows must add less than 3 MB to the node's live heap, which fails if each channel keeps a buffer. |
+| The promise check's WAL | Its small segments turned compression off | It sets `wal.compression`. |
 
 The simulator's regression seeds no longer repeated their bugs. Each bug now has [a scripted test](simulator.md#do-the-old-bugs-stay-caught).
 

@@ -338,8 +338,7 @@ class SinkRecoveryIT {
   @Test
   void independentJobsDoNotFenceEachOther() throws Exception {
     LodestarSink shared = createSink().withExistingRowsKept(true);
-    // With one subtask, none finishes for lack of buckets, which would fail the stop below.
-    var settings = Map.of("restart-strategy.type", "none", "parallelism.default", "1");
+    Map<String, String> settings = Map.of("restart-strategy.type", "none");
     JobID first = startCopy(shared, settings);
     flink.waitUntilRunning(first);
     flink.waitUntilRunning(startCopy(shared, settings));

@@ -808,40 +808,36 @@ class UnsafeOptionsIT {
     checkEditRefused(statement.formatted(2), statement.formatted(3), Map.of());
   }
 
-  /**
-   * The first statement gains a projection, and the second's materializer a field. That operator
-   * and the sink both refuse their state, and Flink reports whichever task fails first.
-   */
+  /** The first statement gains a projection, and the second's materializer a field. */
   @ParameterizedTest
   @CsvSource(
-      delimiter = ';',
+      delimiter = '|',
       value = {
-        "id, sku FROM orders; " + FlinkCluster.UNMAPPED_STATE,
-        "sku, id FROM orders ON CONFLICT DO DEDUPLICATE; "
-            + EDITED_PLAN
-            + "|StateMigrationException: For heap backends, the new state serializer"
+        "id, sku FROM orders | " + FlinkCluster.UNMAPPED_STATE,
+        "sku, id FROM orders ON CONFLICT DO DEDUPLICATE | " + EDITED_PLAN
       })
-  void savepointNeedsTheEarlierColumnsOfItsSink(String query, String expectedPattern) {
+  void savepointNeedsTheEarlierColumnsOfItsSink(String query, String expectedMessage) {
     String statement =
         "INSERT INTO %s /*+ OPTIONS('sink.delete-mode' = 'row') */ (id, sku) SELECT " + query;
-    JobID job = submitStatement(statement.formatted(sink.getInfo().name()), Map.of());
+    // With one subtask, none finishes for lack of buckets, which would fail a stop.
+    var settings = new HashMap<>(Map.of("restart-strategy.type", "none"));
+    settings.put("parallelism.default", "1");
+    JobID job = submitStatement(statement.formatted(sink.getInfo().name()), settings);
     waitForSinkRow(1);
-    String savepoint = flink.stopWithSavepoint(job, false);
-    var settings =
-        Map.of("execution.state-recovery.path", savepoint, "restart-strategy.type", "none");
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
     addColumn(sink);
     Set<Row> stoppedRows = cluster.scanRows(sink.getInfo().name());
     orders.deleteRow(Row.of("id", 1));
 
+    var blockedSettings = new HashMap<>(settings);
+    blockedSettings.put("state.backend.type", MaterializerBlockingBackend.Factory.class.getName());
     assertThat(
             flink.waitForFailure(
-                () -> submitStatement(statement.formatted(sink.getInfo().name()), settings)))
-        .containsPattern(expectedPattern);
+                () -> submitStatement(statement.formatted(sink.getInfo().name()), blockedSettings)))
+        .contains(expectedMessage);
     assertThat(cluster.scanRows(sink.getInfo().name())).isEqualTo(stoppedRows);
 
-    // This job may restart: Flink fails over if a subtask finishes while the job is being stopped.
-    TableEnvironment environment =
-        createEnvironment(Map.of("execution.state-recovery.path", savepoint));
+    TableEnvironment environment = createEnvironment(settings);
     environment.executeSql(
         "CREATE TEMPORARY TABLE narrow_sink (id INT PRIMARY KEY NOT ENFORCED, sku INT) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')"
             .formatted(cluster.processes.getServers(), sink.getInfo().name()));

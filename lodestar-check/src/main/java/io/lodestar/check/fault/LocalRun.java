@@ -27,27 +27,19 @@ public record LocalRun(
     Duration duration,
     long seed) {
   private static final Map<String, String> DEFAULT_SETTINGS =
-      Map.of(
-          "wal.segment-size",
-          "256KiB",
-          "wal.retained-size",
-          "0",
-          "index.memory",
-          "512KiB",
-          "memory.budget",
-          "16MiB",
-          "history.compaction-interval",
-          "5s",
-          "history.base-interval",
-          "10s",
-          "history.plan-lifetime",
-          "5s",
-          "controller.snapshot-entries",
-          "50",
-          "balance.leader-delay",
-          "2s",
-          "repair.delay",
-          "4s");
+      Map.ofEntries(
+          Map.entry("wal.segment-size", "256KiB"),
+          // Segments of the default size are compressed, and these would not be.
+          Map.entry("wal.compression", "true"),
+          Map.entry("wal.retained-size", "0"),
+          Map.entry("index.memory", "512KiB"),
+          Map.entry("memory.budget", "16MiB"),
+          Map.entry("history.compaction-interval", "5s"),
+          Map.entry("history.base-interval", "10s"),
+          Map.entry("history.plan-lifetime", "5s"),
+          Map.entry("controller.snapshot-entries", "50"),
+          Map.entry("balance.leader-delay", "2s"),
+          Map.entry("repair.delay", "4s"));
 
   /** Starts the cluster in {@code directory}, and records to {@code file}. */
   public void recordRun(Path directory, Path file) throws IOException {

@@ -1,5 +1,6 @@
 package io.lodestar.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.ClientConfig;
@@ -14,6 +15,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,7 +61,7 @@ class MemoryBudgetIT {
   }
 
   @Test
-  void thousandsOfConnectionsShareTheirResponseBuffers() {
+  void thousandsOfConnectionsShareTheirResponseBuffers() throws IOException {
     createTable("connections", 1).upsertRow(Row.of("id", 0).withValue("value", new byte[30_000]));
     try (var environment = NettyEnvironment.forClient(TransportConfig.DEFAULT)) {
       EventLoop loop = environment.newEventLoop("clients");
@@ -69,6 +72,12 @@ class MemoryBudgetIT {
                   _ ->
                       Lodestar.connectToCluster(config, environment, loop).openTable("connections"))
               .toList();
+
+      // The network thread answers these from the cache, and keeps no buffer per connection.
+      assertThat(lookUpRows(tables, 1)).allMatch(Optional::isEmpty);
+      long connectedBytes = measureLiveHeapBytes();
+      assertThat(lookUpRows(tables, 0)).allMatch(Optional::isPresent);
+      assertThat(measureLiveHeapBytes() - connectedBytes).isLessThan(3_000_000);
 
       // Unlike a cached row, a page is answered by the shard.
       assertThat(
@@ -137,6 +146,23 @@ class MemoryBudgetIT {
       }
       return Optional.empty();
     }
+  }
+
+  private static List<Optional<?>> lookUpRows(List<Table> tables, int id) {
+    var results = tables.stream().map(table -> table.lookupRowAsync(Row.of("id", id))).toList();
+    return results.stream().<Optional<?>>map(CompletableFuture::join).toList();
+  }
+
+  /** The histogram follows a full collection, and ends with "Total INSTANCES BYTES". */
+  private static long measureLiveHeapBytes() throws IOException {
+    Process jcmd =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                String.valueOf(cluster.getNode(1).findProcess().orElseThrow().pid()),
+                "GC.class_histogram")
+            .start();
+    String histogram = new String(jcmd.getInputStream().readAllBytes(), UTF_8).strip();
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   private static Table createTable(String name, int bucketCount) {
