@@ -28,7 +28,7 @@ so they show correctness at a few thousand requests a second, and no timing. Its
 | A key that 0.3.0 stored gets its result | The same, with keys of five forms | [Broken, fixed](bugs/upgraded-key-with-later-time-applies-twice.md) |
 | `cluster init` and `cluster start` create one cluster, whenever they are interrupted | Eight rounds with two concurrent commands and killed or wiped seeds; three interrupted starts | Held. In two rounds both commands succeeded, with the same id. |
 | Kafka: no gap, duplicate, wrong record, wrong offset for a time, or rewind below a commit | Kafka load | Held |
-| Kafka: only a loss or a re-created table stops a consumer | Kafka load, and the promise check | [Broken, fixed](bugs/kafka-group-stops-after-generation-race.md). A declared loss can also stop one that has lost nothing, since Kafka's offsets have no term. |
+| Kafka: only a loss or a re-created table stops a consumer | Kafka load, and the promise check | [Broken, fixed](bugs/kafka-group-stops-after-generation-race.md). A declared loss also stopped one that had lost nothing, which is [fixed](kafka-gateway.md#a-declared-loss-that-lost-nothing). |
 | Kafka: a group never restarts silently on a re-created table | kcat and the Java consumer, with and without a restart of the gateway | Held |
 | Kafka: bad requests close only their connection | 48,000 requests with boundary values or damage, beside a consumer, with 256 MiB of heap | Held |
 | Permissions of the gateway, transactions and cuts | A probe with TLS | Held |

@@ -36,6 +36,21 @@ An epoch above the bucket's comes from an earlier table. The gateway first answe
 
 Dropping a table deletes its readers. Keeping their names would change the controller's stored state, so a group without offsets is refused on a table whose name was reused. That also stops a new group once, which is the price of never restarting an old one silently.
 
+## A declared loss that lost nothing
+
+Survivors that have rebooted cannot prove their log complete, so their epoch starts at the end of history. A native position passes by its term. A Kafka offset has none, and the promise check's follower was stopped in three runs.
+The first response let the checker accept that, which was no fix.
+
+| Option | Verdict |
+|---|---|
+| A part of the term's id in each record's leader epoch | Stateless and exact, but the ids are random. Clients such as librdkafka order positions by epoch first, as far as I know, and would stop committing. Not built. |
+| Start the epoch at the survivor's end | Wrong: its tail can be entries that the lost nodes replaced. |
+| Each connection remembers its last term | It fails when the consumer moves to another gateway, and a group's coordinator never has it. |
+| Each gateway records the terms that it sees, and its peers copy them with their probes | Chosen. After a loss it compares them with the leader's, by bisection if a term was cut. A group's stored terms count too. |
+
+This takes an epoch to have one log. If older disks have forked it unnoticed, only forks that a running gateway knows are detected.
+The gap that remains is a gateway that dies within one probe interval of the bucket's last delivery, before any other has asked the leader. Its consumers are then stopped, never misled.
+
 ## Several gateways, and groups
 
 Every gateway serves every partition, so they need no agreement: each hashes partitions and groups over the peers that answer its probe. A consumer would wait 30 s for a paused gateway, so the others answer one fetch with

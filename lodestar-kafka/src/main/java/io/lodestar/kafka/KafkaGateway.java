@@ -10,6 +10,7 @@ import io.lodestar.kafka.cluster.ClusterProbe;
 import io.lodestar.kafka.cluster.GatewayMembership;
 import io.lodestar.kafka.cluster.PeerProbe;
 import io.lodestar.kafka.cluster.RevocationPoller;
+import io.lodestar.kafka.cluster.TermExchange;
 import io.lodestar.kafka.group.GroupDirectory;
 import io.lodestar.kafka.log.LogResources;
 import io.lodestar.kafka.log.TopicDirectory;
@@ -18,6 +19,7 @@ import io.lodestar.kafka.metrics.MetricsEndpoint;
 import io.lodestar.kafka.protocol.GatewayListener;
 import io.lodestar.kafka.protocol.GatewayTls;
 import io.lodestar.kafka.protocol.RequestRouter;
+import io.lodestar.kafka.table.ObservedTerms;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -50,10 +52,12 @@ public final class KafkaGateway {
     long heapBytes = Runtime.getRuntime().maxMemory();
     var metrics = new GatewayMetrics();
     var resources = new LogResources(heapBytes, parseCompression(config.compression()), metrics);
+    var terms = new ObservedTerms();
+    var termExchange = new TermExchange(terms);
     var membership = new GatewayMembership(config.advertisedAddress(), config.peers());
     try (Lodestar client = Lodestar.connectToCluster(config.client());
         var serverSocket = new ServerSocket()) {
-      var topics = new TopicDirectory(client, resources);
+      var topics = new TopicDirectory(client, resources, terms);
       var groups = new GroupDirectory(membership);
       groups.startCleanup();
       var router =
@@ -61,6 +65,7 @@ public final class KafkaGateway {
               topics,
               groups,
               membership,
+              termExchange,
               tls == null ? null : tls.authenticator(),
               heapBytes / 32,
               metrics);
@@ -82,7 +87,7 @@ public final class KafkaGateway {
       if (tls != null) {
         RevocationPoller.startPolling(client, tls.authenticator());
       }
-      probePeers(config, credentials, membership);
+      probePeers(config, credentials, membership, termExchange);
       bindSocket(serverSocket, config.listenAddress());
       LOG.info(
           "Listening on {} as broker {} at {}",
@@ -136,7 +141,10 @@ public final class KafkaGateway {
 
   /** Waits for the first results, so that the first consumers already learn all gateways. */
   private static void probePeers(
-      GatewayConfig config, @Nullable Credentials credentials, GatewayMembership membership) {
+      GatewayConfig config,
+      @Nullable Credentials credentials,
+      GatewayMembership membership,
+      TermExchange termExchange) {
     SocketFactory sockets =
         credentials == null
             ? SocketFactory.getDefault()
@@ -144,7 +152,7 @@ public final class KafkaGateway {
     config.peers().stream()
         .distinct()
         .filter(peer -> !peer.equals(config.advertisedAddress()))
-        .map(peer -> PeerProbe.startProbing(peer, sockets, membership))
+        .map(peer -> PeerProbe.startProbing(peer, sockets, membership, termExchange))
         .toList()
         .forEach(CompletableFuture::join);
   }

@@ -2,7 +2,6 @@ package io.lodestar.check.endpoint;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.testkit.event.Event.Failure;
 import io.lodestar.testkit.event.StreamQuery;
 import java.time.Duration;
 import java.util.Collections;
@@ -10,13 +9,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -26,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaChangeSource implements Endpoint.ChangeSource {
   public static final String CLIENT_NAME = "kafka";
 
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
-  private static final Duration VALIDATION_TIMEOUT = Duration.ofSeconds(30);
-
   private final KafkaConsumer<String, String> consumer;
   private final TextFormats formats;
   private final boolean follows;
@@ -36,7 +28,6 @@ public final class KafkaChangeSource implements Endpoint.ChangeSource {
   /** The end offsets of the partitions that a stream that does not follow has yet to reach. */
   private final Map<Integer, Long> remainingEnds = new HashMap<>();
 
-  private final Map<Integer, Integer> lastEpochs = new HashMap<>();
   private Iterator<ConsumerRecord<String, String>> records = Collections.emptyIterator();
 
   public KafkaChangeSource(String gateways, String tableName, Schema schema, StreamQuery query) {
@@ -78,13 +69,12 @@ public final class KafkaChangeSource implements Endpoint.ChangeSource {
   @Override
   public @Nullable RowChange pollChange() {
     if (!records.hasNext()) {
-      records = callGateway(this::pollRecords).iterator();
+      records = callGateway(() -> consumer.poll(Duration.ofMillis(200))).iterator();
     }
     if (!records.hasNext()) {
       return null;
     }
     ConsumerRecord<String, String> record = records.next();
-    lastEpochs.put(record.partition(), record.leaderEpoch().orElseThrow());
     remainingEnds.remove(record.partition(), record.offset() + 1);
     JsonNode envelope = TextFormats.parseJson(record.value());
     return new RowChange(
@@ -105,60 +95,10 @@ public final class KafkaChangeSource implements Endpoint.ChangeSource {
     consumer.close();
   }
 
-  private ConsumerRecords<String, String> pollRecords() {
-    try {
-      return consumer.poll(POLL_TIMEOUT);
-    } catch (IllegalStateException e) {
-      if (isStop(e)) {
-        validatePositions();
-      }
-      throw e;
-    }
-  }
-
-  /**
-   * The gateway's error has no offsets. This makes the consumer compare its positions with the ends
-   * of their epochs, which throws a {@link LogTruncationException} if that justifies the stop.
-   */
-  private void validatePositions() {
-    for (TopicPartition partition : consumer.assignment()) {
-      Optional<Integer> epoch = Optional.of(lastEpochs.getOrDefault(partition.partition(), 0));
-      consumer.seek(partition, new OffsetAndMetadata(consumer.position(partition), epoch, ""));
-    }
-    long deadlineNanos = System.nanoTime() + VALIDATION_TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0) {
-      try {
-        var _ = consumer.poll(POLL_TIMEOUT);
-      } catch (IllegalStateException e) {
-        if (!isStop(e)) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  private static boolean isStop(IllegalStateException failure) {
-    return String.valueOf(failure.getMessage()).startsWith("Unexpected error code 44 ");
-  }
-
-  /** Uses the words of a native refusal, so that the checker applies the same bounds to both. */
-  private static String describeTruncation(LogTruncationException failure) {
-    var divergence =
-        failure.divergentOffsets().entrySet().stream().findFirst().orElseThrow(() -> failure);
-    return "bucket %d %s: its changes from offset %d on may differ, and the consumer is at offset %d"
-        .formatted(
-            divergence.getKey().partition(),
-            Failure.NEW_EPOCH_MESSAGE,
-            divergence.getValue().offset(),
-            failure.offsetOutOfRangePartitions().get(divergence.getKey()));
-  }
-
   /** Any other failure would stop an application, and so is a violation. */
   private static <T> T callGateway(Supplier<T> call) {
     try {
       return call.get();
-    } catch (LogTruncationException e) {
-      throw new UnavailableException(describeTruncation(e));
     } catch (TimeoutException e) {
       throw new UnavailableException(e.toString());
     }

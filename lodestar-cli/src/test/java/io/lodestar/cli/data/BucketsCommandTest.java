@@ -27,6 +27,6 @@ class BucketsCommandTest {
   }
 
   private static BucketStatus createStatus(long hotStartOffset, long tieredOffset, long endOffset) {
-    return new BucketStatus(0, 1, hotStartOffset, tieredOffset, endOffset, 0, 0);
+    return new BucketStatus(0, 1, hotStartOffset, tieredOffset, endOffset, 0, 0, 0);
   }
 }

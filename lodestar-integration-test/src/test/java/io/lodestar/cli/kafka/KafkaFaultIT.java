@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.ClientInternals;
 import io.lodestar.client.internal.stream.NamedReaderClient;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.launcher.LocalGateway;
@@ -203,6 +205,61 @@ class KafkaFaultIT {
     }
   }
 
+  /** The survivors have rebooted, so they cannot prove that their logs are complete. */
+  @Test
+  void declaredLossThatLostNothingStopsNoConsumerAlthoughItsGatewayDies() {
+    LocalGateway first = fixture.gateways.getFirst();
+    LocalGateway second = fixture.gateways.getLast();
+    second.kill();
+    var items = new ItemWriter(fixture, "items");
+    fixture.writeUntilCold("items", () -> items.writeChanges(100));
+    List<TopicPartition> partitions = listPartitions("items", BUCKET_COUNT);
+    try (var consumer = fixture.newConsumer(Map.of("auto.offset.reset", "none", "group.id", "a"));
+        var stopped = fixture.newConsumer(Map.of("group.id", "b"))) {
+      List.of(consumer, stopped).forEach(each -> each.assign(partitions));
+      consumer.seekToBeginning(partitions);
+      List<ReceivedRecord> records = pollRecords(consumer, fixture.listChanges("items").size());
+      fixture.cluster.stopBlobStore();
+      items.writeChanges(100);
+      int keptCount =
+          findEnds(items.table).getOffsets().values().stream().mapToInt(Long::intValue).sum();
+      records.addAll(pollRecords(consumer, keptCount - records.size()));
+      Map<TopicPartition, OffsetAndMetadata> keptOffsets =
+          Maps.toMap(partitions, partition -> new OffsetAndMetadata(consumer.position(partition)));
+      stopped.commitSync(keptOffsets);
+
+      List.of(1, 2, 3).forEach(fixture.cluster::killNode);
+      fixture.startGateway(second);
+      first.kill();
+      fixture.cluster.startBlobStore();
+      for (int nodeId : List.of(2, 3)) {
+        fixture.cluster.deleteWitnesses(nodeId);
+        fixture.cluster.startNode(nodeId);
+      }
+      declareLost(1);
+      items.writeChanges(100);
+
+      // These offsets still have the old epoch.
+      consumer.commitSync();
+      List<JsonNode> changes = fixture.listChanges("items");
+      records.addAll(pollRecords(consumer, changes.size() - keptCount));
+      assertChanges("items", records, changes);
+      assertThat(findEnds(items.table).getEpochs().values()).allMatch(epoch -> epoch > 0);
+
+      // A group's stored terms outlive all gateways.
+      second.kill();
+      fixture.startGateway(second);
+      assertThat(pollRecords(stopped, changes.size() - keptCount))
+          .containsExactlyInAnyOrderElementsOf(records.subList(keptCount, records.size()));
+    }
+  }
+
+  private static TablePosition findEnds(Table table) {
+    return new OffsetFinder(ClientInternals.getContext(table))
+        .findEndOffsets(IntStream.range(0, BUCKET_COUNT).boxed().toList())
+        .join();
+  }
+
   /** The loss also took the controller's last commits, so this stores one of the old epoch. */
   private void assertGroupStopsUntilReset(Table table, long keptCount) throws Exception {
     var lost = TablePosition.of(table.getInfo().uuid(), Map.of(0, keptCount + 5), Map.of(0, 0));
@@ -258,19 +315,21 @@ class KafkaFaultIT {
     List.of(1, 2).forEach(fixture.cluster::killNode);
     fixture.cluster.startBlobStore();
     fixture.cluster.startNode(3);
-    for (int nodeId : List.of(1, 2)) {
-      Polling.waitUntil(
-          "node " + nodeId + " is declared lost",
-          TIMEOUT,
-          () -> {
-            try {
-              fixture.client.getAdmin().removeLostNode(nodeId);
-              return true;
-            } catch (LodestarException e) {
-              return false;
-            }
-          });
-    }
+    List.of(1, 2).forEach(this::declareLost);
+  }
+
+  private void declareLost(int nodeId) {
+    Polling.waitUntil(
+        "node " + nodeId + " is declared lost",
+        TIMEOUT,
+        () -> {
+          try {
+            fixture.client.getAdmin().removeLostNode(nodeId);
+            return true;
+          } catch (LodestarException e) {
+            return false;
+          }
+        });
   }
 
   /** Polls until every partition has delivered a change that was written after this call. */

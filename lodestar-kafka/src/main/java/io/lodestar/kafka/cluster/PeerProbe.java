@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import javax.net.SocketFactory;
-import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -21,22 +20,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds out whether another gateway is live, by asking for its metadata again and again. One that
- * cannot reach the cluster names no controller.
+ * cannot reach the cluster names no controller. The responses also carry the {@link TermExchange}.
  */
 public final class PeerProbe {
   private static final Logger LOG = LoggerFactory.getLogger(PeerProbe.class);
   private static final Duration INTERVAL = Duration.ofMillis(250);
   private static final int TIMEOUT_MILLIS = 2000;
   private static final RequestHeader HEADER =
-      new RequestHeader(ApiKeys.METADATA, (short) 1, "gateway", 0);
-  private static final byte[] REQUEST = encodeRequest();
+      new RequestHeader(ApiKeys.METADATA, (short) 9, "gateway", 0);
 
   private final Address peer;
   private final SocketFactory sockets;
   private final GatewayMembership membership;
+  private final TermExchange termExchange;
   private final CompletableFuture<Void> firstResult = new CompletableFuture<>();
 
-  private PeerProbe(Address peer, SocketFactory sockets, GatewayMembership membership) {
+  private PeerProbe(
+      Address peer,
+      SocketFactory sockets,
+      GatewayMembership membership,
+      TermExchange termExchange) {
+    this.termExchange = termExchange;
     this.peer = peer;
     this.sockets = sockets;
     this.membership = membership;
@@ -44,8 +48,11 @@ public final class PeerProbe {
 
   /** Probes until the process ends. The future completes once the peer's state is known. */
   public static CompletableFuture<Void> startProbing(
-      Address peer, SocketFactory sockets, GatewayMembership membership) {
-    var probe = new PeerProbe(peer, sockets, membership);
+      Address peer,
+      SocketFactory sockets,
+      GatewayMembership membership,
+      TermExchange termExchange) {
+    var probe = new PeerProbe(peer, sockets, membership, termExchange);
     Thread.ofVirtual().start(probe::probeForever);
     return probe.firstResult;
   }
@@ -56,10 +63,12 @@ public final class PeerProbe {
         socket.setSoTimeout(TIMEOUT_MILLIS);
         socket.connect(new InetSocketAddress(peer.host(), peer.port()), TIMEOUT_MILLIS);
         var input = new DataInputStream(socket.getInputStream());
+        long termVersion = 0;
         while (true) {
-          socket.getOutputStream().write(REQUEST);
+          socket.getOutputStream().write(encodeRequest(termVersion));
           ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
           var response = (MetadataResponse) AbstractResponse.parseResponse(frame, HEADER);
+          termVersion = termExchange.mergeResponse(response.data());
           reportAndPause(response.data().controllerId() != MetadataResponse.NO_CONTROLLER_ID);
         }
       } catch (IOException | RuntimeException e) {
@@ -75,9 +84,9 @@ public final class PeerProbe {
     Uninterruptibles.sleepUninterruptibly(INTERVAL);
   }
 
-  private static byte[] encodeRequest() {
+  private static byte[] encodeRequest(long termVersion) {
     ByteBuffer request =
-        new MetadataRequest(new MetadataRequestData(), HEADER.apiVersion())
+        new MetadataRequest(TermExchange.createRequest(termVersion), HEADER.apiVersion())
             .serializeWithHeader(HEADER);
     return ByteBuffer.allocate(Integer.BYTES + request.remaining())
         .putInt(request.remaining())

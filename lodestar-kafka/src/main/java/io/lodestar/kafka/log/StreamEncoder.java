@@ -91,7 +91,12 @@ final class StreamEncoder {
       spareBytes += builder.getCapacity();
       spareBuilders.push(builder);
     }
-    return builder.finishBatch(
-        log.resources.compression, TableSource.getStreamEpoch(stream, builder.getPartition()));
+    int bucket = builder.getPartition();
+    EncodedBatch batch =
+        builder.finishBatch(log.resources.compression, TableSource.getStreamEpoch(stream, bucket));
+    for (long offset : new long[] {batch.startOffset() + 1, batch.endOffset()}) {
+      log.getSource().recordTerm(bucket, batch.epoch(), offset, stream.getTerm(bucket, offset));
+    }
+    return batch;
   }
 }

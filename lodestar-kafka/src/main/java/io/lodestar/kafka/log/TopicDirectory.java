@@ -11,6 +11,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.kafka.table.EpochOffset;
+import io.lodestar.kafka.table.ObservedTerms;
 import io.lodestar.kafka.table.TableSource;
 import io.lodestar.kafka.table.TopicName;
 import java.time.Duration;
@@ -48,9 +49,11 @@ public final class TopicDirectory {
 
   private final Lodestar client;
   private final LogResources resources;
+  private final ObservedTerms terms;
   private final Map<String, OpenTable> tables = new ConcurrentHashMap<>();
 
-  public TopicDirectory(Lodestar client, LogResources resources) {
+  public TopicDirectory(Lodestar client, LogResources resources, ObservedTerms terms) {
+    this.terms = terms;
     this.client = client;
     this.resources = resources;
   }
@@ -126,7 +129,7 @@ public final class TopicDirectory {
     if (known == null
         || known.source().isObsolete()
         || !known.source().getInfo().uuid().equals(info.uuid())) {
-      return createTopics(new TableSource(table), info);
+      return createTopics(new TableSource(table, terms), info);
     }
     if (known.schema().equals(info.schema())) {
       return known;

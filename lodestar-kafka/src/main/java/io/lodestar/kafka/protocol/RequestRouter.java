@@ -3,6 +3,7 @@ package io.lodestar.kafka.protocol;
 import io.lodestar.core.security.Authenticator;
 import io.lodestar.core.security.Caller;
 import io.lodestar.kafka.cluster.GatewayMembership;
+import io.lodestar.kafka.cluster.TermExchange;
 import io.lodestar.kafka.group.CommitHandler;
 import io.lodestar.kafka.group.GroupAdminHandler;
 import io.lodestar.kafka.group.GroupDirectory;
@@ -16,6 +17,7 @@ import java.util.Set;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -77,6 +79,7 @@ public final class RequestRouter {
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
 
   private final GatewayMetrics metrics;
+  private final TermExchange termExchange;
   private final SaslHandler sasl;
   private final MetadataHandler metadata;
   private final OffsetsHandler offsets;
@@ -90,10 +93,12 @@ public final class RequestRouter {
       TopicDirectory topics,
       GroupDirectory groups,
       GatewayMembership membership,
+      TermExchange termExchange,
       @Nullable Authenticator authenticator,
       long responseBytes,
       GatewayMetrics metrics) {
     this.metrics = metrics;
+    this.termExchange = termExchange;
     sasl = new SaslHandler(authenticator);
     metadata = new MetadataHandler(topics, membership);
     offsets = new OffsetsHandler(topics);
@@ -137,7 +142,7 @@ public final class RequestRouter {
       throws InterruptedException {
     return switch (anyRequest) {
       case FetchRequest request -> fetches.handleFetch(request.data(), session, header.clientId());
-      case MetadataRequest request -> metadata.handleMetadata(request, session.getCaller());
+      case MetadataRequest request -> handleMetadata(request, session.getCaller());
       case DescribeConfigsRequest request ->
           metadata.handleDescribeConfigs(request.data(), session.getCaller());
       case ListOffsetsRequest request ->
@@ -151,6 +156,14 @@ public final class RequestRouter {
       case ApiVersionsRequest _ -> listApiVersions();
       default -> handleGroupRequest(anyRequest, session.createContext(header), session);
     };
+  }
+
+  private MetadataResponseData handleMetadata(MetadataRequest request, Caller caller) {
+    MetadataResponseData response = metadata.handleMetadata(request, caller);
+    if (caller.isNode()) {
+      termExchange.answerRequest(request.data(), response);
+    }
+    return response;
   }
 
   private ApiMessage handleGroupRequest(

@@ -7,6 +7,7 @@ import io.lodestar.client.internal.stream.NamedReaderClient;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.TermLog;
 import io.lodestar.core.stream.ReaderRpcs;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,10 @@ public final class ReaderStore {
 
   private final TableContext table;
   private final NamedReaderClient readers;
+  private final ObservedTerms terms;
 
-  ReaderStore(TableContext table, @Nullable String callerName) {
+  ReaderStore(TableContext table, @Nullable String callerName, ObservedTerms terms) {
+    this.terms = terms;
     this.table = table;
     readers = new NamedReaderClient(table, callerName);
   }
@@ -35,10 +38,18 @@ public final class ReaderStore {
     var selection = new ReaderRpcs.Selection(HistoryRpcs.TableReference.of(table.getInfo()), name);
     ReaderRpcs.ReaderLookup lookup =
         table.getClient().await(() -> table.getClient().call(ReaderRpcs.FIND, selection));
-    return new ReaderSnapshot(
-        lookup.reader() != null,
-        lookup.generation(),
-        KafkaPositions.toOffsets(readers.toPosition(lookup)));
+    TablePosition position = readers.toPosition(lookup);
+    Map<Integer, EpochOffset> offsets = KafkaPositions.toOffsets(position);
+    // The stored terms outlive all gateways.
+    offsets.forEach(
+        (bucket, offset) ->
+            terms.recordTerm(
+                table.getInfo().uuid(),
+                bucket,
+                offset.epoch(),
+                offset.offset(),
+                position.getTerms().getOrDefault(bucket, TermLog.UNKNOWN)));
+    return new ReaderSnapshot(lookup.reader() != null, lookup.generation(), offsets);
   }
 
   /** Refuses the commits of all earlier generations, and returns the new one. */

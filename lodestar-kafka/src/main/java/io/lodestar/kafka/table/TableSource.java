@@ -17,6 +17,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
@@ -44,12 +45,14 @@ public final class TableSource {
 
   private final TableContext context;
   private final OffsetFinder finder;
+  private final ObservedTerms terms;
   private final Map<Integer, Integer> knownEpochs = new ConcurrentHashMap<>();
 
   private volatile long lastRefreshNanos;
   private CompletableFuture<?> epochRefresh = CompletableFuture.completedFuture(Map.of());
 
-  public TableSource(Table table) {
+  public TableSource(Table table, ObservedTerms terms) {
+    this.terms = terms;
     context = ClientInternals.getContext(table);
     finder = new OffsetFinder(context);
     lastRefreshNanos = context.getClient().getLoop().getNanoTime();
@@ -96,6 +99,7 @@ public final class TableSource {
               Map<Integer, EpochOffset> ends = new HashMap<>();
               for (BucketStatus status : statuses.values()) {
                 knownEpochs.merge(status.bucket(), status.epoch(), Math::max);
+                recordTerm(status.bucket(), status.epoch(), status.endOffset(), status.term());
                 ends.put(status.bucket(), new EpochOffset(status.endOffset(), status.epoch()));
               }
               return ends;
@@ -128,14 +132,15 @@ public final class TableSource {
 
   /** Returns the offset below which {@code currentEpoch} has the changes of {@code oldEpoch}. */
   public long findCommonEndOffset(int bucket, int oldEpoch, int currentEpoch) {
-    BucketStatus status =
-        await(() -> finder.findStatuses(List.of(bucket), LEADER_TIMEOUT)).get(bucket);
-    if (status == null) {
-      throw new LodestarException(ErrorCode.UNAVAILABLE, "bucket " + bucket + " has no leader");
-    }
-    // Only a position's term could show that the replaced log had the same changes.
+    BucketStatus status = findStatusWithTerm(bucket, 0);
+    long observedEndOffset =
+        TermComparison.findCommonEndOffset(
+            terms.listRanges(getInfo().uuid(), bucket, oldEpoch),
+            status.endOffset(),
+            offset -> findStatusWithTerm(bucket, offset).term());
+    // Only terms can show that the replaced log had the same changes.
     if (oldEpoch < status.lastReplacingEpoch()) {
-      return 0;
+      return observedEndOffset;
     }
     EpochHistory epochs =
         await(() -> context.getClient().call(HistoryRpcs.GET_OFFSETS, getReference())).epochs();
@@ -145,12 +150,12 @@ public final class TableSource {
           ErrorCode.UNAVAILABLE,
           "history lacks epoch %d of bucket %d".formatted(currentEpoch, bucket));
     }
-    return epochs.getCommonEndOffset(bucket, oldEpoch);
+    return Math.max(observedEndOffset, epochs.getCommonEndOffset(bucket, oldEpoch));
   }
 
   /** Returns the named readers, as {@code callerName} may use them; as a node may if it is null. */
   public ReaderStore openReaders(@Nullable String callerName) {
-    return new ReaderStore(context, callerName);
+    return new ReaderStore(context, callerName, terms);
   }
 
   /** Opens a stream that never ends. */
@@ -167,6 +172,20 @@ public final class TableSource {
   /** Returns the epoch of the changes of {@code bucket} that {@code stream} has returned. */
   public static int getStreamEpoch(ChangeStream stream, int bucket) {
     return requireNonNull(stream.getEpoch(bucket));
+  }
+
+  /** Records that {@code term} wrote the change before {@code offset}, as seen in {@code epoch}. */
+  public void recordTerm(int bucket, int epoch, long offset, int term) {
+    terms.recordTerm(getInfo().uuid(), bucket, epoch, offset, term);
+  }
+
+  private BucketStatus findStatusWithTerm(int bucket, long offset) {
+    var position = TablePosition.ofBareOffsets(Map.of(bucket, offset));
+    BucketStatus status = await(() -> finder.findTerms(position, LEADER_TIMEOUT)).get(bucket);
+    if (status == null) {
+      throw new LodestarException(ErrorCode.UNAVAILABLE, "bucket " + bucket + " has no leader");
+    }
+    return status;
   }
 
   private ChangeStream openStream(

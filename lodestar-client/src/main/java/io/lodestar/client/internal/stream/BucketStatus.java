@@ -5,6 +5,7 @@ package io.lodestar.client.internal.stream;
  *
  * @param endOffset exclusive; it covers every write that was acknowledged before the request
  * @param lastReplacingEpoch the last epoch whose log may differ from earlier ones at any offset
+ * @param term the term of the change before {@code endOffset}, or before the requested offset
  */
 public record BucketStatus(
     int bucket,
@@ -13,4 +14,5 @@ public record BucketStatus(
     long tieredOffset,
     long endOffset,
     int epoch,
-    int lastReplacingEpoch) {}
+    int lastReplacingEpoch,
+    int term) {}

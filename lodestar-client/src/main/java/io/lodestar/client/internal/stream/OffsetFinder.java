@@ -44,6 +44,13 @@ public final class OffsetFinder {
         .thenApply(answers -> mapAnswers(answers, OffsetFinder::toStatus));
   }
 
+  /** Like {@link #findStatuses}, with the terms at the offsets of {@code position}. */
+  public CompletableFuture<Map<Integer, BucketStatus>> findTerms(
+      TablePosition position, Duration timeout) {
+    return OffsetQuery.findEndsAndTerms(table, position, timeout)
+        .thenApply(answers -> mapAnswers(answers, OffsetFinder::toStatus));
+  }
+
   /** Returns exclusive end offsets that cover every write acknowledged before this call. */
   public CompletableFuture<TablePosition> findEndOffsets(List<Integer> buckets) {
     return queryAll(buckets, OffsetKind.END, 0)
@@ -249,7 +256,8 @@ public final class OffsetFinder {
         answer.tieredOffset(),
         answer.offset(),
         answer.epoch(),
-        answer.lastReplacingEpoch());
+        answer.lastReplacingEpoch(),
+        answer.term());
   }
 
   private static <T> Map<Integer, T> mapAnswers(
