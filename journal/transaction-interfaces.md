@@ -29,14 +29,3 @@ Between 0 and 100 units were then sold without the client, and every round ended
 
 Taking the cut for every table whose name is a word of the query was rejected: a column or an alias with such a name, or a table that is only read at a past time, would make the query wait for unrelated buckets. DuckDB binds all relations of a statement
 before it reads one, so the cut has the bound tables. Only a script, whose later statements are not bound yet, falls back to the names.
-
-## Open: hot checkouts without enough CPU
-
-`checkout-hot.yaml` ran twice, with 200,000 keys, on a busy machine. Neither run had a violation.
-
-| Cores | Offered rate | Result |
-|---|---|---|
-| 8, shared | 1,500/s | No failure, p50 71 ms, p99 397 ms |
-| 4, shared, at a load average of 100 to 170 | 500/s | Leaders stepped down. 6 transactions applied in 30 s, and 99.97% failed |
-
-The cause of the second result was not isolated, and no test reproduces it. It may be CPU starvation alone, or transactions may collapse under overload. To tell them apart, offer twice the sustainable rate on a quiet machine.

@@ -16,6 +16,8 @@ final class CoordinatedTransaction {
     /** It waits for the {@link AttemptLimiter}. */
     QUEUED,
     BACKING_OFF,
+    /** It waits in {@link SilentBuckets}. */
+    AWAITING_BUCKET,
     PROBING,
     PREPARING,
     /** The decision is being logged. */
@@ -44,6 +46,11 @@ final class CoordinatedTransaction {
     }
   }
 
+  final TransactionCoordinator coordinator;
+
+  /** Orders the transactions of a shard by their arrival. */
+  final long sequence;
+
   /** Ascending. The other arrays and sets use its indexes. */
   final long[] groupIds;
 
@@ -54,7 +61,7 @@ final class CoordinatedTransaction {
   /** The parts whose answers the current phase lacks. */
   final BitSet awaitedParts = new BitSet();
 
-  /** The parts that have had a conflict or a timeout. A retry probes them before it prepares. */
+  /** The parts that have had a conflict, which a retry probes first, or the one that is silent. */
   final BitSet suspectParts = new BitSet();
 
   /** Null once it is answered, or if an earlier leader has logged the decision. */
@@ -66,13 +73,22 @@ final class CoordinatedTransaction {
   long cutNumber;
   long voteDigest;
   long phaseStartNanos;
+  long admissionNanos;
   long nextRepetitionNanos;
+  boolean hasRepeated;
   int timeoutCount;
 
   /** Whether the {@link AttemptLimiter} counts it. */
   boolean isLimited;
 
-  CoordinatedTransaction(AttemptId attempt, long[] groupIds, long startNanos) {
+  CoordinatedTransaction(
+      TransactionCoordinator coordinator,
+      long sequence,
+      AttemptId attempt,
+      long[] groupIds,
+      long startNanos) {
+    this.coordinator = coordinator;
+    this.sequence = sequence;
     this.attempt = attempt;
     this.groupIds = groupIds;
     this.startNanos = startNanos;
@@ -92,6 +108,7 @@ final class CoordinatedTransaction {
   boolean isUndecided() {
     return phase == Phase.QUEUED
         || phase == Phase.BACKING_OFF
+        || phase == Phase.AWAITING_BUCKET
         || phase == Phase.PROBING
         || phase == Phase.PREPARING;
   }

@@ -24,6 +24,7 @@ public final class TransactionContext {
   private final ClusterClock clock;
   private final BooleanSupplier isWalFull;
   private final AttemptLimiter limiter;
+  private final SilentBuckets silentBuckets;
   private final TransactionMetrics metrics = new TransactionMetrics();
   private final Set<LeaderTransactions> activeLeaders = new LinkedHashSet<>();
   private @Nullable TransactionRouter router;
@@ -35,6 +36,7 @@ public final class TransactionContext {
     this.clock = clock;
     this.isWalFull = isWalFull;
     limiter = new AttemptLimiter(loop);
+    silentBuckets = new SilentBuckets(limiter);
   }
 
   /** Precedes the opening of any bucket. */
@@ -77,6 +79,10 @@ public final class TransactionContext {
     return limiter;
   }
 
+  SilentBuckets getSilentBuckets() {
+    return silentBuckets;
+  }
+
   long readTimeMicros() {
     long micros = clock.readTime().micros();
     return micros != 0 ? micros : loop.getCurrentTimeMicros();
@@ -101,6 +107,7 @@ public final class TransactionContext {
 
   private void sweepLeaders() {
     isSweepScheduled = false;
+    silentBuckets.sweep();
     for (LeaderTransactions leader : List.copyOf(activeLeaders)) {
       if (!leader.sweep(loop.getNanoTime())) {
         activeLeaders.remove(leader);

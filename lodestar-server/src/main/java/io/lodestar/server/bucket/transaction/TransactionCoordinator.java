@@ -3,7 +3,6 @@ package io.lodestar.server.bucket.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.protocol.EncodedTransaction;
 import io.lodestar.core.protocol.Refusal;
@@ -51,12 +50,13 @@ import org.slf4j.LoggerFactory;
 final class TransactionCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionCoordinator.class);
 
-  private static final long REPETITION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** The interval doubles, so that a slow participant gets few repetitions. */
+  private static final long MIN_REPETITION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** The other buckets' rows stay reserved this long. It doubles, in case a bucket is only slow. */
-  private static final long MIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_REPETITION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+  /** A transaction that has left the queue frees its credit at this age. */
+  private static final long DETACHMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long BACKOFF_NANOS_PER_RANK = TimeUnit.MILLISECONDS.toNanos(6);
@@ -69,14 +69,20 @@ final class TransactionCoordinator {
   /** A transaction that has been queued starts only if this much of its timeout is left. */
   private static final long MIN_REMAINING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private static final int SWEEPS_PER_QUEUE_SWEEP = 10;
+  /** Above this count, only every {@link #SWEEPS_PER_WAITER_SWEEP}th sweep checks the waiters. */
+  private static final int MAX_SWEPT_WAITER_COUNT = 100;
+
+  private static final int SWEEPS_PER_WAITER_SWEEP = 10;
 
   private final LeaderScope scope;
   private final AttemptLimiter limiter;
+  private final SilentBuckets silentBuckets;
+
+  /** Those that wait for a message or an entry. The limiter bounds their number. */
   private final Set<CoordinatedTransaction> transactions = new LinkedHashSet<>();
 
-  /** Those that wait for the limiter. An overload makes them too many for every sweep. */
-  private final Set<CoordinatedTransaction> queuedTransactions = new LinkedHashSet<>();
+  /** Those that are queued, back off or wait for a silent bucket. They send nothing. */
+  private final Set<CoordinatedTransaction> waitingTransactions = new LinkedHashSet<>();
 
   /** The attempts that may still commit, and the decided ones until their completion applies. */
   private final Map<AttemptId, CoordinatedTransaction> attempts = new HashMap<>();
@@ -93,20 +99,21 @@ final class TransactionCoordinator {
   TransactionCoordinator(LeaderScope scope) {
     this.scope = scope;
     limiter = scope.context().getLimiter();
+    silentBuckets = scope.context().getSilentBuckets();
     nextCounter = scope.context().getLoop().getRandom().nextLong(1L << 34);
     scope.table().getDecisions().forEach(this::adoptDecision);
   }
 
   Collection<CoordinatedTransaction> getTransactions() {
-    return transactions;
+    return Sets.union(transactions, waitingTransactions);
   }
 
-  int getQueuedCount() {
-    return queuedTransactions.size();
+  int getTransactionCount() {
+    return transactions.size() + waitingTransactions.size();
   }
 
   boolean isIdle() {
-    return transactions.isEmpty() && queuedTransactions.isEmpty();
+    return getTransactionCount() == 0;
   }
 
   boolean hasUrgentRecord() {
@@ -119,18 +126,53 @@ final class TransactionCoordinator {
 
   /** Starts a transaction of several parts, whose key the caller has admitted as new. */
   void startTransaction(Responder responder, WriteRequestBatch batch, List<TransactionPart> parts) {
-    var transaction =
-        new CoordinatedTransaction(
-            createAttemptId(),
-            parts.stream().mapToLong(TransactionPart::groupId).toArray(),
-            scope.getNanoTime());
+    CoordinatedTransaction transaction =
+        createTransaction(
+            createAttemptId(), parts.stream().mapToLong(TransactionPart::groupId).toArray());
     transaction.request =
         new Request(responder, batch, parts, scope.context().createSeniority(batch.sessionId()));
-    queuedTransactions.add(transaction);
-    limiter.enter(transaction, () -> startFirstAttempt(transaction));
+    waitingTransactions.add(transaction);
+    limiter.enter(transaction);
+  }
+
+  /** Follows the limiter's admission. */
+  void startAdmitted(CoordinatedTransaction transaction) {
+    long nowNanos = scope.getNanoTime();
+    // In an overload all transactions start late, and most would expire after their prepares.
+    long reserveNanos =
+        Math.min(
+            nowNanos - transaction.startNanos,
+            Math.max(MIN_REMAINING_NANOS, 2 * limiter.getMeanDurationNanos()));
+    int silentPart = silentBuckets.findSilentPart(transaction, /* isAwaitedOnly= */ false);
+    if (transaction.getRequest().batch.isExpired(nowNanos + reserveNanos)) {
+      expireTransaction(transaction);
+    } else if (silentPart >= 0) {
+      limiter.leave(transaction);
+      silentBuckets.addWaiter(transaction, silentPart);
+    } else {
+      waitingTransactions.remove(transaction);
+      transactions.add(transaction);
+      startAttempt(
+          transaction, transaction.suspectParts.isEmpty() ? Phase.PREPARING : Phase.PROBING);
+    }
+  }
+
+  /** The probe belongs to no attempt. Whatever the bucket answers ends its silence. */
+  void probeSilentBucket(CoordinatedTransaction transaction) {
+    int part = transaction.suspectParts.nextSetBit(0);
+    if (isDropped(transaction.groupIds[part])) {
+      silentBuckets.recordAnswer(transaction.groupIds[part]);
+    } else {
+      transaction.attempt = createAttemptId();
+      scope.getRouter().repeatMessage(createCommand(transaction, part));
+    }
   }
 
   void handleReport(TransactionMessage.Report report) {
+    // A query does not show that the bucket receives messages.
+    if (!(report instanceof Query)) {
+      silentBuckets.recordAnswer(report.groupId());
+    }
     CoordinatedTransaction transaction = attempts.get(report.attempt());
     if (transaction == null) {
       if (report instanceof Query query) {
@@ -168,27 +210,13 @@ final class TransactionCoordinator {
 
   /** Repeats unanswered messages, and ends attempts and requests that have waited too long. */
   void sweep(long nowNanos) {
-    if (++sweepCount % SWEEPS_PER_QUEUE_SWEEP == 0) {
-      queuedTransactions.stream()
-          .filter(transaction -> transaction.getRequest().batch.isExpired(nowNanos))
-          .toList()
-          .forEach(this::expireTransaction);
+    if (++sweepCount % SWEEPS_PER_WAITER_SWEEP == 0
+        || waitingTransactions.size() <= MAX_SWEPT_WAITER_COUNT) {
+      List.copyOf(waitingTransactions).forEach(transaction -> sweepRequest(transaction, nowNanos));
     }
     for (CoordinatedTransaction transaction : List.copyOf(transactions)) {
-      Request request = transaction.request;
-      // A repetition without an answer indicates a fault.
-      if (transaction.isLimited
-          && nowNanos - transaction.phaseStartNanos > 2 * REPETITION_INTERVAL_NANOS) {
-        limiter.leave(transaction);
-      }
-      if (request != null
-          && !transaction.isLimited
-          && nowNanos - transaction.startNanos > REPETITION_INTERVAL_NANOS) {
-        request.responder = scope.context().detachRequest(request.responder, request.batch);
-      }
-      if (transaction.isUndecided() && transaction.getRequest().batch.isExpired(nowNanos)) {
-        expireTransaction(transaction);
-      } else if (!transaction.awaitedParts.isEmpty()) {
+      sweepRequest(transaction, nowNanos);
+      if (!transaction.awaitedParts.isEmpty()) {
         checkTimeouts(transaction, nowNanos);
       }
     }
@@ -196,8 +224,7 @@ final class TransactionCoordinator {
 
   /** Refuses the transactions that have no decision, and releases their rows. */
   void refuseUndecided(Refusal refusal, long detail, String message) {
-    for (CoordinatedTransaction transaction :
-        List.copyOf(Sets.union(transactions, queuedTransactions))) {
+    for (CoordinatedTransaction transaction : List.copyOf(getTransactions())) {
       if (transaction.isUndecided()) {
         refuseTransaction(transaction, refusal, detail, message);
       }
@@ -218,22 +245,42 @@ final class TransactionCoordinator {
     transactions.clear();
   }
 
+  private void sweepRequest(CoordinatedTransaction transaction, long nowNanos) {
+    Request request = transaction.request;
+    if (request == null) {
+      return;
+    }
+    if (transaction.isUndecided() && request.batch.isExpired(nowNanos)) {
+      expireTransaction(transaction);
+    } else if (transaction.phase != Phase.QUEUED
+        && nowNanos - transaction.startNanos > DETACHMENT_NANOS) {
+      request.responder = scope.context().detachRequest(request.responder, request.batch);
+    }
+  }
+
+  /** Only a silent bucket ends an attempt before its deadline. A slow one does not. */
   private void checkTimeouts(CoordinatedTransaction transaction, long nowNanos) {
-    long timeoutNanos =
-        MIN_ATTEMPT_TIMEOUT_NANOS << Math.min(transaction.timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT);
-    if (transaction.isUndecided() && nowNanos - transaction.phaseStartNanos > timeoutNanos) {
+    int silentPart =
+        transaction.hasRepeated
+            ? silentBuckets.findSilentPart(transaction, /* isAwaitedOnly= */ true)
+            : -1;
+    if (silentPart >= 0 && transaction.isUndecided()) {
       scope.getMetrics().countEvent(Event.TIMEOUT);
       transaction.timeoutCount++;
-      transaction.suspectParts.clear();
-      transaction.suspectParts.or(transaction.awaitedParts);
-      retryLater(transaction, 0);
-    } else if (nowNanos - transaction.nextRepetitionNanos >= 0) {
+      suspendTransaction(transaction);
+      silentBuckets.addWaiter(transaction, silentPart);
+      return;
+    }
+    if (silentPart >= 0) {
+      limiter.leave(transaction);
+    }
+    if (nowNanos - transaction.nextRepetitionNanos >= 0) {
       repeatCommands(transaction, nowNanos);
     }
   }
 
   private void adoptDecision(AttemptId attempt, CommitDecision decision) {
-    var transaction = new CoordinatedTransaction(attempt, decision.groupIds(), scope.getNanoTime());
+    CoordinatedTransaction transaction = createTransaction(attempt, decision.groupIds());
     transaction.setDecision(decision);
     transactions.add(transaction);
     attempts.put(attempt, transaction);
@@ -241,21 +288,17 @@ final class TransactionCoordinator {
     startPhase(transaction, Phase.COMMITTING);
   }
 
+  private CoordinatedTransaction createTransaction(AttemptId attempt, long[] groupIds) {
+    return new CoordinatedTransaction(
+        this, limiter.createSequence(), attempt, groupIds, scope.getNanoTime());
+  }
+
   private AttemptId createAttemptId() {
     return new AttemptId(scope.groupId(), scope.table().getEpoch(), scope.term(), nextCounter++);
   }
 
-  /** In an overload all transactions start late, and most would expire after their prepares. */
-  private void startFirstAttempt(CoordinatedTransaction transaction) {
-    long nowNanos = scope.getNanoTime();
-    long reserveNanos = Math.min(nowNanos - transaction.startNanos, MIN_REMAINING_NANOS);
-    if (transaction.getRequest().batch.isExpired(nowNanos + reserveNanos)) {
-      expireTransaction(transaction);
-    } else {
-      queuedTransactions.remove(transaction);
-      transactions.add(transaction);
-      startAttempt(transaction, Phase.PREPARING);
-    }
+  private boolean isDropped(long groupId) {
+    return scope.getRouter().getMetadata().isTableDropped(GroupIds.getTableId(groupId));
   }
 
   private void expireTransaction(CoordinatedTransaction transaction) {
@@ -266,9 +309,8 @@ final class TransactionCoordinator {
   private void startAttempt(CoordinatedTransaction transaction, Phase phase) {
     transaction.attempt = createAttemptId();
     transaction.cutNumber = 0;
-    ClusterMetadata metadata = scope.getRouter().getMetadata();
     for (int part = 0; part < transaction.groupIds.length; part++) {
-      if (metadata.isTableDropped(GroupIds.getTableId(transaction.groupIds[part]))) {
+      if (isDropped(transaction.groupIds[part])) {
         failTransaction(
             transaction, part, WriteStatus.REJECTED, 0, EncodedTransaction.DROPPED_ERROR);
         return;
@@ -281,7 +323,8 @@ final class TransactionCoordinator {
   private void startPhase(CoordinatedTransaction transaction, Phase phase) {
     transaction.phase = phase;
     transaction.phaseStartNanos = scope.getNanoTime();
-    transaction.nextRepetitionNanos = transaction.phaseStartNanos + REPETITION_INTERVAL_NANOS;
+    transaction.nextRepetitionNanos = transaction.phaseStartNanos + MIN_REPETITION_INTERVAL_NANOS;
+    transaction.hasRepeated = false;
     BitSet parts = transaction.awaitedParts;
     if (phase == Phase.PROBING) {
       parts.or(transaction.suspectParts);
@@ -294,13 +337,16 @@ final class TransactionCoordinator {
   }
 
   private void repeatCommands(CoordinatedTransaction transaction, long nowNanos) {
-    transaction.nextRepetitionNanos = nowNanos + REPETITION_INTERVAL_NANOS;
+    transaction.nextRepetitionNanos =
+        nowNanos + Math.min(nowNanos - transaction.phaseStartNanos, MAX_REPETITION_INTERVAL_NANOS);
+    transaction.hasRepeated = true;
     for (int part : transaction.awaitedParts.stream().toArray()) {
       int tableId = GroupIds.getTableId(transaction.groupIds[part]);
       if (transaction.phase == Phase.COMMITTING
           && scope.getRouter().getMetadata().isTableRemoved(tableId)) {
         recordOffset(transaction, part, Resolved.LOST);
       } else {
+        silentBuckets.recordRepetition(transaction.groupIds[part]);
         scope.getRouter().repeatMessage(createCommand(transaction, part));
       }
     }
@@ -321,7 +367,7 @@ final class TransactionCoordinator {
     return new Prepare(
         transaction.attempt,
         groupId,
-        transaction.phase == Phase.PROBING,
+        transaction.phase != Phase.PREPARING,
         request.seniority,
         request.parts.get(part).schemaId(),
         request.parts.get(part).write());
@@ -363,11 +409,7 @@ final class TransactionCoordinator {
       transaction.suspectParts.clear();
     }
     transaction.suspectParts.set(part);
-    retryLater(transaction, rank);
-  }
-
-  private void retryLater(CoordinatedTransaction transaction, int rank) {
-    abortAttempt(transaction, /* endsClaims= */ false);
+    suspendTransaction(transaction);
     transaction.phase = Phase.BACKING_OFF;
     EventLoop loop = scope.context().getLoop();
     // Thousands may wait for one lock, so those without a claim ask ever more rarely.
@@ -381,10 +423,16 @@ final class TransactionCoordinator {
     loop.schedule(
         loop.getRandom().nextLong(limitNanos / 2, limitNanos),
         () -> {
-          if (transactions.contains(transaction)) {
-            startAttempt(transaction, Phase.PROBING);
+          if (waitingTransactions.contains(transaction)) {
+            limiter.enter(transaction);
           }
         });
+  }
+
+  private void suspendTransaction(CoordinatedTransaction transaction) {
+    abortAttempt(transaction, /* endsClaims= */ false);
+    transactions.remove(transaction);
+    waitingTransactions.add(transaction);
   }
 
   /** Needs no proof of leadership, because only this term could have committed the attempt. */
@@ -409,7 +457,8 @@ final class TransactionCoordinator {
       CoordinatedTransaction transaction, Refusal refusal, long detail, String message) {
     abortAttempt(transaction, /* endsClaims= */ true);
     transactions.remove(transaction);
-    queuedTransactions.remove(transaction);
+    waitingTransactions.remove(transaction);
+    silentBuckets.removeWaiter(transaction);
     Request request = transaction.getRequest();
     request.responder.refuseBatch(request.batch, refusal, detail, message);
     scope.keys().releaseKey(request.batch.sessionId());
@@ -449,7 +498,7 @@ final class TransactionCoordinator {
       return;
     }
     transaction.phase = Phase.ENDING;
-    limiter.leave(transaction);
+    limiter.finish(transaction);
     long[] lostGroupIds =
         IntStream.range(0, transaction.offsets.length)
             .filter(index -> transaction.offsets[index] == Resolved.LOST)

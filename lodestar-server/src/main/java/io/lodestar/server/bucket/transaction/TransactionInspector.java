@@ -42,7 +42,7 @@ public final class TransactionInspector {
     List<Participation> prepared =
         participations.stream().filter(Participation::holdsRows).toList();
     return new TransactionSummary(
-        (long) coordinator.getTransactions().size() + coordinator.getQueuedCount(),
+        coordinator.getTransactionCount(),
         prepared.size(),
         prepared.stream().mapToLong(part -> nowNanos - part.startNanos).max().orElse(0),
         participations.stream().filter(part -> part.isInDoubt).count()
@@ -86,7 +86,9 @@ public final class TransactionInspector {
     }
     for (CoordinatedTransaction transaction : coordinator.getTransactions()) {
       long ageMillis = measureAgeMillis(transaction.startNanos);
-      if (isSelected.test(transaction.attempt) && ageMillis >= minAgeMillis) {
+      if (transaction.phase != CoordinatedTransaction.Phase.QUEUED
+          && isSelected.test(transaction.attempt)
+          && ageMillis >= minAgeMillis) {
         State state = transaction.decision == null ? State.UNDECIDED : State.COMMITTING;
         listed.add(
             describe(

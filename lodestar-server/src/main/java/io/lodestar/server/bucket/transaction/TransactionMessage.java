@@ -94,6 +94,9 @@ public sealed interface TransactionMessage {
     public static final long LOST = -1;
   }
 
+  /** Answers a repeated command on which the participant is still working. */
+  record Pending(AttemptId attempt, long groupId) implements Report {}
+
   /** The participant has waited long for a commit or a release. */
   record Query(AttemptId attempt, long groupId) implements Report {}
 }

@@ -7,6 +7,7 @@ import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Commit;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Conflict;
 import io.lodestar.server.bucket.transaction.TransactionMessage.InDoubt;
+import io.lodestar.server.bucket.transaction.TransactionMessage.Pending;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Prepare;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Query;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Release;
@@ -25,6 +26,7 @@ public final class TransactionMessageCodec {
   private static final int VETO = 7;
   private static final int RESOLVED = 8;
   private static final int QUERY = 9;
+  private static final int PENDING = 10;
 
   private TransactionMessageCodec() {}
 
@@ -69,6 +71,7 @@ public final class TransactionMessageCodec {
         output.writeByte(RESOLVED);
         output.writeVarLong(resolved.offset() + 1);
       }
+      case Pending _ -> output.writeByte(PENDING);
       case Query _ -> output.writeByte(QUERY);
     }
   }
@@ -100,6 +103,7 @@ public final class TransactionMessageCodec {
               input.readVarInt(),
               input.readString());
       case RESOLVED -> new Resolved(attempt, groupId, input.readVarLong() - 1);
+      case PENDING -> new Pending(attempt, groupId);
       case QUERY -> new Query(attempt, groupId);
       default -> throw new MalformedDataException("unknown transaction message kind " + kind);
     };

@@ -15,6 +15,7 @@ import io.lodestar.server.bucket.transaction.Participation.Phase;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Commit;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Conflict;
 import io.lodestar.server.bucket.transaction.TransactionMessage.InDoubt;
+import io.lodestar.server.bucket.transaction.TransactionMessage.Pending;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Prepare;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Query;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Release;
@@ -224,7 +225,10 @@ final class TransactionParticipant {
       participation.nextQueryNanos =
           nowNanos
               + (isPrepared && !participation.isInDoubt
-                  ? QUERY_INTERVAL_NANOS
+                  ? Math.clamp(
+                      (nowNanos - participation.startNanos) / 2,
+                      QUERY_INTERVAL_NANOS,
+                      SLOW_QUERY_INTERVAL_NANOS)
                   : SLOW_QUERY_INTERVAL_NANOS);
       int tableId = GroupIds.getTableId(participation.attempt.groupId());
       if (scope.getRouter().getMetadata().isTableRemoved(tableId)) {
@@ -264,6 +268,8 @@ final class TransactionParticipant {
     if (existing != null) {
       if (existing.phase == Phase.PREPARED) {
         sendVote(existing);
+      } else {
+        send(new Pending(prepare.attempt(), scope.groupId()));
       }
       return;
     }
@@ -303,6 +309,8 @@ final class TransactionParticipant {
       if (participation.phase == Phase.PREPARED) {
         participation.voteDigest = commit.voteDigest();
         queueCommit(participation, commit.cutNumber());
+      } else if (participation.phase != Phase.RESOLVED) {
+        send(new Pending(commit.attempt(), scope.groupId()));
       }
     } else if (participation == null || participation.phase == Phase.PREPARED) {
       // Only a current leader knows that the prepare is gone, and not in a later leader's log.
