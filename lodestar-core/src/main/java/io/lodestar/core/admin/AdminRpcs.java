@@ -89,6 +89,8 @@ public final class AdminRpcs {
   }
 
   /**
+   * Asks whether a replica leads its bucket.
+   *
    * @param namedSchemaVersion null, or a schema version since which the table must not have been
    *     renamed
    */
