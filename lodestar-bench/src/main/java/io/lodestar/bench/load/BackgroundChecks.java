@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /** The checks of one process that need requests of their own: end offsets and history queries. */
 final class BackgroundChecks {
@@ -16,6 +17,7 @@ final class BackgroundChecks {
   private final ReaderSet readers;
   private final List<List<UnversionedResult>> unresolvedResults = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private @Nullable Thread resolver;
 
   BackgroundChecks(RunContext context, List<StoreTable> stores, ReaderSet readers) {
     this.context = context;
@@ -29,7 +31,7 @@ final class BackgroundChecks {
   }
 
   void startResolver(long endNanos) {
-    threads.add(
+    resolver =
         context
             .threads()
             .startThread(
@@ -39,7 +41,7 @@ final class BackgroundChecks {
                     Thread.sleep(RESOLVE_INTERVAL);
                     resolvePendingResults(false);
                   }
-                }));
+                });
   }
 
   /**
@@ -114,7 +116,14 @@ final class BackgroundChecks {
     }
   }
 
+  void waitForResolver() throws InterruptedException {
+    if (resolver != null) {
+      resolver.join();
+    }
+  }
+
   void waitForThreads() throws InterruptedException {
+    waitForResolver();
     for (Thread thread : threads) {
       thread.join();
     }

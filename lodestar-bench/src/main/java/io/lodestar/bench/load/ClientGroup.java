@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 final class ClientGroup {
   private static final int BULK_BATCH_SIZE = 1000;
   private static final int BULK_ROWS_IN_FLIGHT = 120_000;
+  private static final int BULK_ROWS_PER_NODE = 500;
   private static final int BULK_BYTES_IN_FLIGHT = 64 << 20;
 
   private final RunContext context;
@@ -49,10 +50,10 @@ final class ClientGroup {
     sendInBulk(RequestKind.LOOKUP, lookupCount / workload.clients().count());
   }
 
-  void sendLoad(long startNanos, long endNanos) throws InterruptedException {
-    Workload workload = context.workload();
+  void sendLoad(Workload workload, long startNanos, long endNanos) throws InterruptedException {
     int clientCount = workload.clients().count();
     runSenders(
+        workload,
         startNanos,
         endNanos,
         (sender, client) -> {
@@ -74,21 +75,28 @@ final class ClientGroup {
             .max()
             .orElseThrow();
     int rowCount = (int) Math.min(BULK_ROWS_IN_FLIGHT, BULK_BYTES_IN_FLIGHT / rowBytes);
-    int maxInFlight = Math.clamp(rowCount / Math.max(1, clients.size()), 1, 10 * BULK_BATCH_SIZE);
+    int maxRowsPerClient =
+        Math.max(10 * BULK_BATCH_SIZE, BULK_ROWS_PER_NODE * context.workload().cluster().nodes());
+    int maxInFlight = Math.clamp(rowCount / Math.max(1, clients.size()), 1, maxRowsPerClient);
     Load load = new Load(0, 0, true, Math.clamp(maxInFlight / 4, 1, BULK_BATCH_SIZE), maxInFlight);
     runSenders(
+        context.workload(),
         context.clock().getNanos(),
         Long.MAX_VALUE,
         (sender, client) -> sender.addSource(client, kind, load, 0, rowsPerClient));
   }
 
   private void runSenders(
-      long startNanos, long endNanos, BiConsumer<RequestSender, LoadClient> addSources)
+      Workload workload,
+      long startNanos,
+      long endNanos,
+      BiConsumer<RequestSender, LoadClient> addSources)
       throws InterruptedException {
     List<Future<?>> senders = new ArrayList<>();
     try {
       for (int i = 0; i < threads.size(); i++) {
-        RequestSender sender = new RequestSender(context, threads.get(i), startNanos, endNanos);
+        RequestSender sender =
+            new RequestSender(context, workload, threads.get(i), startNanos, endNanos);
         for (int client = i; client < clients.size(); client += threads.size()) {
           addSources.accept(sender, clients.get(client));
         }

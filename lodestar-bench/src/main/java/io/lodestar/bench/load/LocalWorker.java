@@ -44,8 +44,14 @@ public final class LocalWorker implements Worker {
   }
 
   @Override
-  public void startFinalChecks(long[][] endOffsets) {
-    phaseThread = threads.startThread("final-checks", () -> getRun().runFinalChecks(endOffsets));
+  public void startStep(long startNanos, long writeRate) {
+    phaseThread = threads.startThread("step", () -> getRun().runStep(startNanos, writeRate));
+  }
+
+  @Override
+  public void startComparison(long[][] endOffsets, boolean isLast) {
+    phaseThread =
+        threads.startThread("comparison", () -> getRun().compareViews(endOffsets, isLast));
   }
 
   @Override

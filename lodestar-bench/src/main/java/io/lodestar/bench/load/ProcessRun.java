@@ -146,28 +146,44 @@ final class ProcessRun implements AutoCloseable {
   }
 
   void runLoad(long startNanos) throws InterruptedException {
-    long measurementStartNanos = startNanos + workload.warmup().toNanos();
-    long endNanos = measurementStartNanos + workload.duration().toNanos();
     context.metrics().startTimelines(startNanos);
     if (!plan.readers().isEmpty()) {
       long[][] latestOffsets = checks.fetchEndOffsets();
       plan.readers().forEach(reader -> readers.startReader(reader, latestOffsets, startNanos));
     }
+    sendLoad(workload, startNanos);
+    if (workload.steps().rates().isEmpty()) {
+      readers.stopReplayers();
+    }
+    checks.waitForThreads();
+  }
+
+  /** A step ends with its last request. Its background checks may continue. */
+  void runStep(long startNanos, long writeRate) throws InterruptedException {
+    checks.waitForResolver();
+    sendLoad(workload.createStep(writeRate), startNanos);
+  }
+
+  private void sendLoad(Workload load, long startNanos) throws InterruptedException {
+    long measurementStartNanos = startNanos + load.warmup().toNanos();
+    long endNanos = measurementStartNanos + load.duration().toNanos();
     if (verifiesLive) {
       checks.startResolver(endNanos);
       if (plan.checksHistory(assignment.processIndex())) {
         checks.startHistoryQueries(measurementStartNanos, endNanos);
       }
     }
-    clients.sendLoad(startNanos, endNanos);
+    clients.sendLoad(load, startNanos, endNanos);
     context.clock().sleepUntil(endNanos);
-    readers.stopReplayers();
-    checks.waitForThreads();
   }
 
-  void runFinalChecks(long[][] endOffsets) throws InterruptedException {
+  void compareViews(long[][] endOffsets, boolean isLast) throws InterruptedException {
+    if (isLast) {
+      readers.stopReplayers();
+    }
+    checks.waitForThreads();
     if (verifies) {
-      if (!verifiesLive) {
+      if (!readers.hasVerifier()) {
         startVerifier();
       }
       readers.waitForVerifier(endOffsets);
@@ -175,7 +191,9 @@ final class ProcessRun implements AutoCloseable {
       checks.resolvePendingResults(true);
       context.tables().forEach(table -> table.checker().checkReturnedVersionsExist());
     }
-    readers.stopAll(endOffsets);
+    if (isLast) {
+      readers.stopAll(endOffsets);
+    }
     if (plan.checksHistory(assignment.processIndex()) && workload.checks().finalScan()) {
       checks.checkAllRows();
     }

@@ -111,6 +111,10 @@ final class ReaderSet {
     }
   }
 
+  boolean hasVerifier() {
+    return liveReaders.stream().anyMatch(LiveReader::isVerifier);
+  }
+
   void waitForVerifier(long[][] endOffsets) throws InterruptedException {
     for (LiveReader reader : liveReaders) {
       if (reader.isVerifier()) {

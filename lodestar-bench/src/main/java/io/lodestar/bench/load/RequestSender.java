@@ -2,6 +2,7 @@ package io.lodestar.bench.load;
 
 import io.lodestar.bench.load.LoadClient.RequestKind;
 import io.lodestar.bench.store.ClientThread;
+import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.Workload.Load;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -46,6 +47,7 @@ final class RequestSender {
   }
 
   private final RunContext context;
+  private final Workload workload;
   private final ClientThread thread;
 
   private final Runnable sendTask = this::sendDueBatches;
@@ -56,9 +58,10 @@ final class RequestSender {
   private final Queue<Source> sources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.dueNanos));
 
-  RequestSender(RunContext context, ClientThread thread, long startNanos, long endNanos) {
-
+  RequestSender(
+      RunContext context, Workload workload, ClientThread thread, long startNanos, long endNanos) {
     this.context = context;
+    this.workload = workload;
     this.thread = thread;
     this.startNanos = startNanos;
     this.endNanos = endNanos;
@@ -145,11 +148,11 @@ final class RequestSender {
   }
 
   private boolean isBurst(long nanos) {
-    return context.workload().burst().isActive(nanos - startNanos);
+    return workload.burst().isActive(nanos - startNanos);
   }
 
   private long drawNextArrival(Source source, long previousNanos) {
-    double rate = source.rate * context.workload().getRateFactor(previousNanos - startNanos);
+    double rate = source.rate * workload.getRateFactor(previousNanos - startNanos);
     double meanGapNanos = 1e9 * source.load.batchSize() / rate;
     return previousNanos + (long) (source.client.getRandom().nextExponential() * meanGapNanos);
   }

@@ -36,8 +36,14 @@ public interface Worker extends AutoCloseable {
   /** Runs warm-up and measurement from {@code startNanos}, and waits for every outcome. */
   void startLoad(long startNanos);
 
-  /** Compares the final state through lookups, streams and history, and stops the readers. */
-  void startFinalChecks(long[][] endOffsets);
+  /** Runs one of the workload's steps from {@code startNanos}, and waits for every outcome. */
+  void startStep(long startNanos, long writeRate);
+
+  /**
+   * Compares the state through lookups, streams and history. If {@code isLast}, it also stops the
+   * readers.
+   */
+  void startComparison(long[][] endOffsets, boolean isLast);
 
   /** Returns the measurements since the previous call. */
   Sample takeSample();

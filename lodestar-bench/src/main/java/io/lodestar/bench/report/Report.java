@@ -83,6 +83,8 @@ public final class Report {
     root.set("errors", MAPPER.valueToTree(run.errors()));
     root.set("counts", MAPPER.valueToTree(total.getCounters()));
     putFaults();
+    putSteps();
+    root.set("phases", MAPPER.valueToTree(run.phases()));
     putMaximaBySecond("request_stall_ms_by_second", run.maxRequestMicros());
     putMaximaBySecond("reader_stall_ms_by_second", run.maxDeliveryMicros());
     ArrayNode intervals = root.putArray("intervals");
@@ -307,6 +309,17 @@ public final class Report {
           .skip(Math.max(0, toStep(fault.startSecond()) - 1))
           .limit(STALL_PROFILE_STEP_COUNT)
           .forEach(micros -> profile.add(micros / 1000));
+    }
+  }
+
+  private void putSteps() {
+    ArrayNode steps = root.putArray("steps");
+    for (RunRecord.Step step : run.steps()) {
+      ObjectNode object = steps.addObject().put("rate", step.writeRate());
+      putMeasurements(object, step.measurements());
+      object.put("request_backlog_seconds", round(step.requestBacklogSeconds()));
+      object.put("reader_backlog_seconds", round(step.readerBacklogSeconds()));
+      TimeBreakdown.putStages(object, step.measurements());
     }
   }
 

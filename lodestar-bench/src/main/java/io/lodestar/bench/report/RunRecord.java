@@ -28,6 +28,8 @@ public record RunRecord(
     List<Window> windows,
     List<TimelinePoint> timeline,
     List<InjectedFault> faults,
+    List<Step> steps,
+    List<Phase> phases,
     long[] maxRequestMicros,
     long[] maxDeliveryMicros,
     Violations.Summary violations,
@@ -44,6 +46,16 @@ public record RunRecord(
 
   /** A few seconds outside the recovery time of every fault. */
   public record Window(long startSecond, long endSecond, Measurements measurements) {}
+
+  /** One rate step, and the time that its requests and its readers needed after its end. */
+  public record Step(
+      long writeRate,
+      Measurements measurements,
+      double requestBacklogSeconds,
+      double readerBacklogSeconds) {}
+
+  /** A phase of the run, which lasts until the next begins. */
+  public record Phase(String name, long startUnixMillis) {}
 
   /** A fault as it happened. {@code node} is 0 for the blob store. */
   public record InjectedFault(

@@ -20,6 +20,8 @@ import io.lodestar.bench.load.Worker;
 import io.lodestar.bench.report.Measurements;
 import io.lodestar.bench.report.Report;
 import io.lodestar.bench.report.RunRecord;
+import io.lodestar.bench.report.RunRecord.Phase;
+import io.lodestar.bench.report.RunRecord.Step;
 import io.lodestar.bench.store.BucketOffsets;
 import io.lodestar.bench.store.StoreAdapter;
 import io.lodestar.bench.store.StoreClient;
@@ -28,13 +30,17 @@ import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.Workload.Start;
 import io.lodestar.bench.workload.WorkloadFile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Leads the workers through one run: preload, warm-up, measurement and final checks. */
 public final class Coordinator {
@@ -53,12 +59,18 @@ public final class Coordinator {
   private final WorkerGroup workers;
   private final RunClock clock = new RunClock(System.nanoTime());
   private final LoadObserver observer;
-  private final Violations violations = new Violations();
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Phase> phases = new ArrayList<>();
   private final String tableNameSuffix;
   private final List<TableModel> tables;
   private final boolean checked;
   private final boolean readsChanges;
   private double preloadRowsPerSecond;
+  private List<Worker.Results> results = List.of();
+
+  /** Those of the latest comparison, which covers the whole run until then. */
+  private Violations violations = new Violations();
+
   private int comparedReplicaCount;
 
   /** The coordinator closes {@code workers}. {@code progress} receives lines from any thread. */
@@ -94,6 +106,7 @@ public final class Coordinator {
             servers.getAddresses(), options.maxRowsPerRequest(), options.options())) {
       Report report;
       try (workers) {
+        beginPhase("table_creation");
         tables.forEach(table -> client.createTable(table.getDefinition()));
         report =
             runPhases(
@@ -110,6 +123,7 @@ public final class Coordinator {
 
   private Report runPhases(StoreClient client, List<StoreTable> stores)
       throws InterruptedException {
+    beginPhase("connection");
     workers.prepareWorkers(
         clock,
         (index, originNanos) ->
@@ -124,26 +138,25 @@ public final class Coordinator {
                 index == 0 && servers.isPinned()));
     FaultSchedule faults = new FaultSchedule(servers, clock, progress);
     String failure = null;
-    List<Worker.Results> results = List.of();
+    boolean hasSteps = !workload.steps().rates().isEmpty();
     try (faults) {
       preloadTables(stores);
       runLoad(client, stores, faults);
-      runFinalChecks(stores);
+      compareViews(stores, observer.getIntervals().getLast(), /* isLast= */ !hasSteps);
     } catch (RuntimeException e) {
       failure = describeFailure(e);
     }
-    try {
-      List<Worker.Results> complete = workers.getResults();
-      List<Worker.Results> partial = workers.getLostResults();
-      results = Stream.concat(complete.stream(), partial.stream()).toList();
-      results.forEach(result -> violations.addSummary(result.violations()));
-      partial.forEach(_ -> violations.addUncheckedResult());
-      if (checked && failure == null) {
-        compareProcesses(stores, complete, partial);
+    failure = collectResults(stores, failure);
+    if (hasSteps && failure == null && violations.getSummary().countViolations() == 0) {
+      try {
+        runSteps(stores);
+        compareViews(stores, steps.getLast().measurements(), /* isLast= */ true);
+      } catch (RuntimeException e) {
+        failure = "after the measurement, in the rate steps: " + describeFailure(e);
       }
-    } catch (RuntimeException e) {
-      failure = Objects.requireNonNullElse(failure, describeFailure(e));
+      failure = collectResults(stores, failure);
     }
+    beginPhase("end");
     return new Report(
         new RunRecord(
             workload,
@@ -158,6 +171,8 @@ public final class Coordinator {
             observer.getWindows(),
             observer.getTimeline(),
             faults.getCompletedFaults(),
+            steps,
+            phases,
             mergeTimelines(results, Worker.Results::maxRequestMicros),
             mergeTimelines(results, Worker.Results::maxDeliveryMicros),
             violations.getSummary(),
@@ -165,7 +180,36 @@ public final class Coordinator {
             failure));
   }
 
+  /** Compares the workers' results unless the run has failed, and returns the first failure. */
+  private @Nullable String collectResults(List<StoreTable> stores, @Nullable String failure)
+      throws InterruptedException {
+    try {
+      List<Worker.Results> complete = workers.getResults();
+      List<Worker.Results> partial = workers.getLostResults();
+      results = Stream.concat(complete.stream(), partial.stream()).toList();
+      violations = new Violations();
+      results.forEach(result -> violations.addSummary(result.violations()));
+      partial.forEach(_ -> violations.addUncheckedResult());
+      if (checked && failure == null) {
+        compareProcesses(stores, complete, partial);
+      }
+      return failure;
+    } catch (RuntimeException e) {
+      return Objects.requireNonNullElse(failure, describeFailure(e));
+    }
+  }
+
+  private void beginPhase(String name) {
+    beginPhase(name, clock.getNanos());
+  }
+
+  private void beginPhase(String name, long startNanos) {
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(startNanos - clock.getNanos());
+    phases.add(new Phase(name, System.currentTimeMillis() + delayMillis));
+  }
+
   private void preloadTables(List<StoreTable> stores) throws InterruptedException {
+    beginPhase("preload");
     progress.accept("preloading %,d rows".formatted(workload.getKeyCount()));
     long startNanos = clock.getNanos();
     Measurements preload = new Measurements();
@@ -179,6 +223,7 @@ public final class Coordinator {
         () -> "preloaded %,d rows".formatted(preload.getWriteCount()));
     preloadRowsPerSecond = workload.getKeyCount() * 1e9 / (clock.getNanos() - startNanos);
     progress.accept("preloaded at %,.0f rows/s".formatted(preloadRowsPerSecond));
+    beginPhase("catch_up");
     waitForReaders(stores, _ -> {});
     if (workload.readers().stream().anyMatch(r -> r.count() > 0 && r.start() == Start.HISTORY)) {
       progress.accept("waiting until most of the preload is in cold history");
@@ -209,32 +254,80 @@ public final class Coordinator {
     progress.accept(
         "warming up for %d s, then measuring for %d s"
             .formatted(workload.warmup().toSeconds(), workload.duration().toSeconds()));
+    beginPhase("warmup", startNanos);
+    beginPhase("measurement", zeroNanos);
     workers.startPhase(worker -> worker.startLoad(startNanos));
     faults.scheduleFaults(workload.faults(), zeroNanos);
     try (HistoryLagMonitor historyLag = new HistoryLagMonitor(stores)) {
       if (checked) {
         historyLag.start();
       }
-      observer.observeLoad(zeroNanos, historyLag, client);
+      observer.observeLoad(zeroNanos, historyLag, client::fetchNodeUsages);
     }
+    beginPhase("catch_up");
     faults.waitForFaults();
     waitForPhase(observer::addLateResults, () -> "waiting for the last requests");
     waitForReaders(stores, observer::addLateResults);
   }
 
-  private void runFinalChecks(List<StoreTable> stores) throws InterruptedException {
+  private void runSteps(List<StoreTable> stores) throws InterruptedException {
+    try (HistoryLagMonitor historyLag = new HistoryLagMonitor(stores)) {
+      if (checked) {
+        historyLag.start();
+      }
+      for (long writeRate : workload.steps().rates()) {
+        Step step = runStep(stores, writeRate, historyLag);
+        steps.add(step);
+        progress.accept(
+            "the requests ended %.1f s after the step, and the readers %.1f s"
+                .formatted(step.requestBacklogSeconds(), step.readerBacklogSeconds()));
+        if (step.measurements().getFailureCount() > 0
+            || step.readerBacklogSeconds() > workload.steps().maxBacklog().toMillis() / 1e3) {
+          return;
+        }
+      }
+    }
+  }
+
+  private Step runStep(List<StoreTable> stores, long writeRate, HistoryLagMonitor historyLag)
+      throws InterruptedException {
+    progress.accept("step of %,d writes/s".formatted(writeRate));
+    Workload stepWorkload = workload.createStep(writeRate);
+    var stepObserver = new LoadObserver(stepWorkload, servers, workers, clock, progress);
+    long startNanos = clock.getNanos() + LOAD_START_DELAY.toNanos();
+    long endNanos = startNanos + stepWorkload.duration().toNanos();
+    beginPhase("step_" + writeRate, startNanos);
+    workers.startPhase(worker -> worker.startStep(startNanos, writeRate));
+    // Waiting for the usage of a lost node would count as a backlog.
+    stepObserver.observeLoad(startNanos, historyLag, Map::of);
+    beginPhase("catch_up", endNanos);
+    waitForPhase(stepObserver::addLateResults, () -> "waiting for the last requests");
+    double requestBacklogSeconds = (clock.getNanos() - endNanos) / 1e9;
+    waitForReaders(stores, stepObserver::addLateResults);
+    return new Step(
+        writeRate,
+        stepObserver.getIntervals().getFirst(),
+        requestBacklogSeconds,
+        (clock.getNanos() - endNanos) / 1e9);
+  }
+
+  /** Requests that fail during the comparison are added to {@code lastPeriod}. */
+  private void compareViews(List<StoreTable> stores, Measurements lastPeriod, boolean isLast)
+      throws InterruptedException {
+    beginPhase("comparison");
     if (checked) {
       progress.accept("comparing lookups, stream and history");
     }
     long[][] endOffsets = fetchEndOffsets(stores);
-    workers.startPhase(worker -> worker.startFinalChecks(endOffsets));
-    waitForPhase(observer.getIntervals().getLast()::addFailures, () -> "still comparing");
+    workers.startPhase(worker -> worker.startComparison(endOffsets, isLast));
+    waitForPhase(lastPeriod::addFailures, () -> "still comparing");
   }
 
   private void compareProcesses(
       List<StoreTable> stores, List<Worker.Results> complete, List<Worker.Results> partial)
       throws InterruptedException {
     long[][] endOffsets = fetchEndOffsets(stores);
+    comparedReplicaCount = 0;
     for (int i = 0; i < tables.size(); i++) {
       int tableIndex = i;
       Function<Worker.Results, CheckState> getState = result -> result.tables().get(tableIndex);
@@ -250,6 +343,10 @@ public final class Coordinator {
           new ReplicaChecker(checker, stores.get(i), workload.checks())
               .compareReplicas(endOffsets[i]);
     }
+    Violations.Summary summary = violations.getSummary();
+    progress.accept(
+        "the comparison found %d violations, and left %d results unchecked"
+            .formatted(summary.countViolations(), summary.uncheckedCount()));
   }
 
   private void waitForReaders(List<StoreTable> stores, Consumer<List<Sample>> onSamples)

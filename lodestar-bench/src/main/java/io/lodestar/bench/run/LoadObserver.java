@@ -8,7 +8,6 @@ import io.lodestar.bench.report.RunRecord.ServerUsage;
 import io.lodestar.bench.report.RunRecord.TimelinePoint;
 import io.lodestar.bench.report.RunRecord.Window;
 import io.lodestar.bench.report.ServerCounter;
-import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.core.usage.CoreTimes;
 import io.lodestar.core.usage.NodeUsage;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Samples workers and servers once a second during the load, and prints the progress. */
 final class LoadObserver {
@@ -56,10 +56,11 @@ final class LoadObserver {
   }
 
   /** Returns at the end of the measurement, which begins at {@code zeroNanos}. */
-  void observeLoad(long zeroNanos, HistoryLagMonitor historyLag, StoreClient client)
+  void observeLoad(
+      long zeroNanos, HistoryLagMonitor historyLag, Supplier<Map<Integer, NodeUsage>> fetchUsages)
       throws InterruptedException {
     try (var counters = new ServerCounters(servers);
-        var usages = new NodeUsageReader(client)) {
+        var usages = new NodeUsageReader(fetchUsages)) {
       observeSeconds(zeroNanos, historyLag, counters, usages);
     } finally {
       counterReadings.forEach(

@@ -1,6 +1,5 @@
 package io.lodestar.bench.run;
 
-import io.lodestar.bench.store.StoreClient;
 import io.lodestar.core.usage.NodeUsage;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,18 +7,19 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** Asks the nodes for their usage, on whichever machines they run. */
 final class NodeUsageReader implements AutoCloseable {
-  private final StoreClient client;
+  private final Supplier<Map<Integer, NodeUsage>> fetchUsages;
 
   /** A node that is paused must not delay the sampling of the workers. */
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
 
   private final Map<Integer, NodeUsage> previousUsages = new HashMap<>();
 
-  NodeUsageReader(StoreClient client) {
-    this.client = client;
+  NodeUsageReader(Supplier<Map<Integer, NodeUsage>> fetchUsages) {
+    this.fetchUsages = fetchUsages;
   }
 
   /** Returns each node's usage since its previous answer, unless it has restarted since. */
@@ -27,8 +27,8 @@ final class NodeUsageReader implements AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           Map<Integer, NodeUsage> increments = new TreeMap<>();
-          client
-              .fetchNodeUsages()
+          fetchUsages
+              .get()
               .forEach(
                   (node, usage) -> {
                     NodeUsage previous = previousUsages.put(node, usage);

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator. The connection has no authentication, so it belongs on a trusted network.
  */
 public final class RemoteWorkers {
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 4;
   private static final int MAX_MESSAGE_BYTES = 256 << 20;
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
 

@@ -18,6 +18,7 @@ public record Workload(
     Load lookups,
     Burst burst,
     double ramp,
+    Steps steps,
     List<WorkloadTable> tables,
     List<ReaderGroup> readers,
     Limits limits,
@@ -38,6 +39,9 @@ public record Workload(
     checkArgument(
         tables.stream().map(table -> table.perTransaction() > 0).distinct().count() == 1,
         "per_transaction must be positive in all tables or in none");
+    checkArgument(
+        steps.rates().isEmpty() || (writes.rate() > 0 && !writes.closedLoop()),
+        "steps.rates needs open-loop writes");
     checkArgument(writes.perWrite() == 0, "per_write applies to lookups, not to writes");
     checkArgument(
         lookups.perWrite() == 0 || (writes.rate() > 0 && !writes.closedLoop()),
@@ -116,6 +120,18 @@ public record Workload(
 
     public double getFactor(long elapsedNanos) {
       return isActive(elapsedNanos) ? factor : 1;
+    }
+  }
+
+  /**
+   * Further write rates, each for {@code duration}, which follow the comparison of the measured
+   * load. They end after the first with a failed request, or whose requests and readers need more
+   * than {@code maxBacklog} after its end.
+   */
+  public record Steps(List<Long> rates, Duration duration, Duration maxBacklog) {
+    public Steps {
+      checkArgument(rates.stream().allMatch(rate -> rate > 0), "rates=%s must be positive", rates);
+      checkArgument(duration.toSeconds() >= 1, "duration must be at least 1s");
     }
   }
 
@@ -208,6 +224,27 @@ public record Workload(
     }
   }
 
+  /** Returns the workload of one of the {@link #steps}: a single interval without a warm-up. */
+  public Workload createStep(long writeRate) {
+    return new Workload(
+        name,
+        Duration.ZERO,
+        steps.duration(),
+        steps.duration(),
+        clients,
+        new Load((double) writeRate, 0, false, writes.batchSize(), writes.maxInFlight()),
+        lookups,
+        burst,
+        0,
+        new Steps(List.of(), steps.duration(), steps.maxBacklog()),
+        tables,
+        readers,
+        limits,
+        checks,
+        cluster,
+        List.of());
+  }
+
   /** Returns whether each request of {@link #writes} is a transaction. */
   public boolean hasTransactions() {
     return tables.getFirst().perTransaction() > 0;
@@ -257,7 +294,7 @@ public record Workload(
         / tables.stream().mapToDouble(other -> other.getWeight(isBurst)).sum();
   }
 
-  /** Estimates the writes of warm-up and measurement, to size the checkers and the disk. */
+  /** Estimates the writes after the preload, to size the checkers and the disk. */
   public long estimateWriteCount() {
     double closedLoopRate = 2_000_000;
     double burstShare = (double) burst.duration().toNanos() / burst.every().toNanos();
@@ -266,6 +303,10 @@ public record Workload(
             * (1 + burstShare * (burst.factor() - 1))
             * (1 + ramp * (double) duration.toNanos() / (double) interval.toNanos() / 2);
     return (long)
-        ((writes.closedLoop() ? closedLoopRate : rate) * warmup.plus(duration).toSeconds());
+            ((writes.closedLoop() ? closedLoopRate : rate) * warmup.plus(duration).toSeconds())
+        + steps.rates().stream()
+            .map(this::createStep)
+            .mapToLong(Workload::estimateWriteCount)
+            .sum();
   }
 }

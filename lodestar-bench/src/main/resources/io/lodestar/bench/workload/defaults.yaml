@@ -9,6 +9,7 @@ writes: {rate: 0, per_write: 0, closed_loop: false, batch_size: 1, max_in_flight
 lookups: {rate: 0, per_write: 0, closed_loop: false, batch_size: 1, max_in_flight: 10000}
 burst: {every: 1m, duration: 0, factor: 1}
 ramp: 0
+steps: {rates: [], duration: 1m, max_backlog: 10s}
 tables:
   - weight: 1
     burst_weight: null

@@ -195,6 +195,8 @@ class ReportTest {
                 workload.faults().stream()
                     .map(fault -> new InjectedFault(fault, 1, 10, 70, null))
                     .toList(),
+                List.of(),
+                List.of(),
                 maxRequestMicros,
                 maxDeliveryMicros,
                 new Violations.Summary(Map.of(), List.of(), uncheckedCount),

@@ -133,6 +133,35 @@ class CoordinatorTest {
   }
 
   @Test
+  void runsRateStepsBetweenTwoComparisons() throws Exception {
+    JsonNode report = runWithRemoteWorkers(createWorkloadWithSteps(), new ModelStore());
+
+    assertCorrect(report);
+    assertThat(report.path("steps").findValuesAsText("rate")).containsExactly("1000", "6000");
+    assertThat(report.path("phases").findValuesAsText("name"))
+        .containsSubsequence("measurement", "comparison", "step_1000", "step_6000", "comparison");
+  }
+
+  @Test
+  void endsRateStepsAfterFailedRequest() throws Exception {
+    JsonNode report = runLocally(createWorkloadWithSteps(), new ModelStore(null, true));
+
+    assertCorrect(report);
+    assertThat(report.path("steps")).hasSize(1);
+  }
+
+  @Test
+  void findsWriteThatIsLostInRateStep() throws Exception {
+    var store = new ModelStore(Defect.LOST_WRITE, false);
+
+    JsonNode report =
+        runWorkers(createWorkloadWithSteps(), store, List.of(new LocalWorker(store)), "step of");
+
+    assertThat(report.path("steps")).isNotEmpty();
+    assertThat(report.path("violations").toString()).contains("not the acknowledged writes");
+  }
+
+  @Test
   void reportsSaturatedGenerator() throws Exception {
     WorkloadFile file = createWorkload();
     file.setField("limits.dispatch_lag_p99", "0");
@@ -238,6 +267,12 @@ class CoordinatorTest {
     return file;
   }
 
+  private static WorkloadFile createWorkloadWithSteps() {
+    WorkloadFile file = createWorkload();
+    file.setField("steps", "{rates: [1000, 6000], duration: 1s, max_backlog: 2m}");
+    return file;
+  }
+
   private static void shrinkWorkload(WorkloadFile file) {
     file.setRate(3000);
     file.scaleTables("keys", 2000);
@@ -291,7 +326,7 @@ class CoordinatorTest {
         Reflection.newProxy(
             Worker.class,
             (_, method, arguments) -> {
-              if (method.getName().equals("startFinalChecks")) {
+              if (method.getName().equals("startComparison")) {
                 lost.close();
                 throw new WorkerLostException("lost the process", new EOFException());
               }
@@ -302,9 +337,16 @@ class CoordinatorTest {
 
   private static JsonNode runWorkers(WorkloadFile file, ModelStore store, List<Worker> workers)
       throws InterruptedException {
+    return runWorkers(file, store, workers, "preloaded at");
+  }
+
+  /** The store misbehaves from the first line of progress that starts with {@code defectPrefix}. */
+  private static JsonNode runWorkers(
+      WorkloadFile file, ModelStore store, List<Worker> workers, String defectPrefix)
+      throws InterruptedException {
     Consumer<String> progress =
         line -> {
-          if (line.startsWith("preloaded at")) {
+          if (line.startsWith(defectPrefix)) {
             store.markPreloaded();
           }
         };
