@@ -150,3 +150,16 @@ The other 59 nodes then took 40 s at each rate, on 20 million keys. No request f
 - Shards handed over their leaders 135 times for a slow disk. In the rehearsal that happened mostly on servers with much steal time, and readers then lagged for up to 2 s.
 - Readers that start with the load, in a cold JVM, fall 20 to 45 s behind during the warm-up. That was not traced either, nor were the slow as-of queries.
 - No generator was lost in these runs, so only `CoordinatorTest` covers the comparison after such a loss.
+
+## 60 servers of 4 cores, with an index larger than memory
+
+### The questions
+
+One machine cannot answer these, because they depend on 60 disks, on the tunnel's packet rate, and on many small frames per node.
+
+1. Do 60 servers carry 1.5M writes/s with an index of four times their heap and a blob store that syncs, through a loss, a repair, five new servers and a compaction? No run has had such an index.
+2. What did the network thread and the send window gain? Before them, a write cost 52 µs, a server sent 16,600 packets/s, lookups took 1.5 times the network's floor, and deliveries were up to 25 s later than the slowest request.
+   The targets are 32 µs, 12,500 packets/s, 1.2 times at p50 and 1.3 at p99, and 1 s.
+3. Which resource ends the rate steps, with the index on disk and in memory? Nothing above 2M writes/s has held, and the target is 3M.
+
+[The scripts](../docs/operations/fleet-benchmark.md) run the profiles `disk` and `memory`. The heap of `disk` is only 1 GiB, because the preload's time grows with the heap: four times 8 GiB would take a quarter of an hour.
