@@ -4,6 +4,7 @@ import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.stream.SlotMatrix;
 import io.lodestar.parquet.column.ColumnBuffer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -38,7 +39,7 @@ final class ChangeSplitter extends RowSplitter {
   private final int[] maskOffsets = new int[MAX_STAGED_COUNT];
   private final int[] maskLengths = new int[MAX_STAGED_COUNT];
   private final int[] oldCellPositions = new int[MAX_STAGED_COUNT];
-  private final byte[] oldSlots;
+  private final SlotMatrix oldSlots;
   private long insertRows;
   private long updateRows;
 
@@ -49,7 +50,7 @@ final class ChangeSplitter extends RowSplitter {
     maskColumn = builder.getBuffer(FileLayout.CHANGED_INDEX);
     oldValueColumns = new ColumnBuffer[layout.getSchema().getValueColumnCount()];
     Arrays.setAll(oldValueColumns, slot -> builder.getBuffer(layout.getOldValueField(slot)));
-    oldSlots = new byte[Bytes.getBitmapLength(oldValueColumns.length) * MAX_STAGED_COUNT];
+    oldSlots = new SlotMatrix(oldValueColumns.length);
   }
 
   /** Adds the current change of {@code change}, which reads {@code batch}. */
@@ -73,8 +74,8 @@ final class ChangeSplitter extends RowSplitter {
       int undoOffset = change.getUndoOffset();
       int bitmapLength = Bytes.getBitmapLength(change.getSlotCount());
       for (int index = 0; index < bitmapLength; index++) {
-        oldSlots[index * MAX_STAGED_COUNT + row] =
-            (byte) (array[undoOffset + index] & ~array[undoOffset + bitmapLength + index]);
+        oldSlots.setByte(
+            row, index, array[undoOffset + index] & ~array[undoOffset + bitmapLength + index]);
       }
       maskOffsets[row] = undoOffset + shift;
       maskLengths[row] = bitmapLength;

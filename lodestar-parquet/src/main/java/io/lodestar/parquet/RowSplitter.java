@@ -4,6 +4,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.row.RowConverter;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.SlotMatrix;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.ColumnVector;
 import java.io.IOException;
@@ -14,12 +15,8 @@ import java.util.Arrays;
  * and then takes them apart one column at a time, with the rows that have a cell as a bitmap.
  */
 sealed class RowSplitter permits ChangeSplitter {
-  static final int MAX_STAGED_COUNT = Long.SIZE;
+  static final int MAX_STAGED_COUNT = SlotMatrix.ROW_COUNT;
   private static final int MAX_STAGED_BYTES = 64 << 10;
-  private static final long LOWEST_BIT_OF_EACH_BYTE = 0x0101010101010101L;
-
-  /** Multiplying by this moves the lowest bit of each byte to the highest byte. */
-  private static final long BIT_GATHERING_MULTIPLIER = 0x0102040810204080L;
 
   private final RowGroupBuilder builder;
   private final ColumnBuffer[] keyColumns;
@@ -35,9 +32,7 @@ sealed class RowSplitter permits ChangeSplitter {
   private final long[] timestamps = new long[MAX_STAGED_COUNT];
   private final int[] keyPositions = new int[MAX_STAGED_COUNT];
   private final int[] cellPositions = new int[MAX_STAGED_COUNT];
-
-  /** The bitmaps of non-null slots, as {@link #addSlotCells} expects them. */
-  private final byte[] presentSlots;
+  private final SlotMatrix presentSlots;
 
   RowSplitter(FileLayout layout, RowGroupBuilder builder) {
     this.builder = builder;
@@ -51,7 +46,7 @@ sealed class RowSplitter permits ChangeSplitter {
     Arrays.setAll(
         valueColumns,
         slot -> builder.getBuffer(layout.getColumnField(schema.getValueColumn(slot))));
-    presentSlots = new byte[Bytes.getBitmapLength(valueColumns.length) * MAX_STAGED_COUNT];
+    presentSlots = new SlotMatrix(valueColumns.length);
   }
 
   /** Adds the cursor's current row. */
@@ -109,13 +104,8 @@ sealed class RowSplitter permits ChangeSplitter {
     timestamps[row] = timestampMicros;
     keyPositions[row] = keyOffset;
     int nullsOffset = valueOffset + Bytes.getVarIntLength(slotCount);
-    int bitmapLength = Bytes.getBitmapLength(slotCount);
-    cellPositions[row] = nullsOffset + bitmapLength;
-    for (int index = 0; index < bitmapLength; index++) {
-      int existingSlots = (1 << Math.min(Byte.SIZE, slotCount - index * Byte.SIZE)) - 1;
-      presentSlots[index * MAX_STAGED_COUNT + row] =
-          (byte) (~array[nullsOffset + index] & existingSlots);
-    }
+    cellPositions[row] = nullsOffset + Bytes.getBitmapLength(slotCount);
+    presentSlots.setNonNullSlots(row, slotCount, array, nullsOffset);
   }
 
   /** Completes the staged row. Staged rows never straddle a multiple of 64 rows of their page. */
@@ -139,23 +129,14 @@ sealed class RowSplitter permits ChangeSplitter {
   }
 
   /**
-   * Adds each row's cells, which start at {@code positions}, and clears {@code slotBitmaps}.
-   *
-   * @param slotBitmaps the slots that have a cell: byte 0 of all 64 rows' bitmaps, then byte 1...
+   * Adds each row's cells of {@code slots}, which start at {@code positions}, and clears {@code
+   * slots}.
    */
   static void addSlotCells(
-      ColumnBuffer[] columns, byte[] slotBitmaps, int firstRow, byte[] array, int[] positions) {
+      ColumnBuffer[] columns, SlotMatrix slots, int firstRow, byte[] array, int[] positions) {
     for (int slot = 0; slot < columns.length; slot++) {
-      int offset = slot / Byte.SIZE * MAX_STAGED_COUNT;
-      long rows = 0;
-      for (int row = 0; row < MAX_STAGED_COUNT; row += Long.BYTES) {
-        long bits =
-            (Bytes.getLong(slotBitmaps, offset + row) >>> (slot % Byte.SIZE))
-                & LOWEST_BIT_OF_EACH_BYTE;
-        rows |= ((bits * BIT_GATHERING_MULTIPLIER) >>> 56) << row;
-      }
-      columns[slot].addCells(firstRow, rows, array, positions);
+      columns[slot].addCells(firstRow, slots.getRows(slot), array, positions);
     }
-    Arrays.fill(slotBitmaps, (byte) 0);
+    slots.clear();
   }
 }

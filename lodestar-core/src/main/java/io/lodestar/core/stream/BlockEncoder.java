@@ -1,7 +1,6 @@
 package io.lodestar.core.stream;
 
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeConverter;
@@ -9,7 +8,6 @@ import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.protocol.FrameType;
-import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,17 +27,11 @@ public final class BlockEncoder {
 
   private static final int CACHE_LINE_BYTES = 64;
 
-  /** A copy of a fixed length has no mispredicted branch, which costs more than the excess. */
-  private static final int SHORT_CELL_BYTES = 64;
-
-  private record ColumnBuffers(
-      int column, int slot, int width, ByteWriter states, ByteWriter cells, ByteWriter oldCells) {}
-
   private final Schema schema;
   private final Compression compression;
-  private final ColumnBuffers[] allColumns;
+  private final ColumnSections[] allColumns;
   private final ChangeReader change = new ChangeReader();
-  private final RowReader row;
+  private final ChangeTransposer transposer;
   private final ChangeConverter converter;
   private final List<OffsetRange> ranges = new ArrayList<>();
   private final ByteWriter types = new ByteWriter();
@@ -58,55 +50,40 @@ public final class BlockEncoder {
   public BlockEncoder(Schema schema, Compression compression) {
     this.compression = compression;
     this.schema = schema;
-    row = new RowReader(schema);
     converter = new ChangeConverter(schema);
-    int[] slots = new int[schema.getColumnCount()];
-    Arrays.fill(slots, -1);
-    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
-      slots[schema.getValueColumn(slot)] = slot;
-    }
-    allColumns = new ColumnBuffers[slots.length];
-    Arrays.setAll(
-        allColumns,
-        i ->
-            new ColumnBuffers(
-                i,
-                slots[i],
-                schema.getWidth(i),
-                new ByteWriter(),
-                new ByteWriter(),
-                new ByteWriter()));
+    allColumns = new ColumnSections[schema.getColumnCount()];
+    Arrays.setAll(allColumns, column -> new ColumnSections(column, schema.getWidth(column)));
+    transposer = new ChangeTransposer(schema, allColumns);
   }
 
   public Schema getSchema() {
     return schema;
   }
 
-  /** Encodes the columns of {@code projection}. Each bucket's batches should be adjacent. */
+  /**
+   * Encodes the columns of {@code projection}. The batches have all columns, and those of each
+   * bucket should be adjacent.
+   */
   public List<ChangeBlock> encodeBlocks(List<ChangeBatch> batches, BitSet projection) {
-    ColumnBuffers[] columns =
+    ColumnSections[] columns =
         Arrays.stream(allColumns)
-            .filter(buffers -> projection.get(buffers.column()))
+            .filter(sections -> projection.get(sections.column))
             .filter(
-                buffers -> schema.hasColumn(buffers.column()) || schema.isDropped(buffers.column()))
-            .toArray(ColumnBuffers[]::new);
+                sections -> schema.hasColumn(sections.column) || schema.isDropped(sections.column))
+            .toArray(ColumnSections[]::new);
     int maxChangeCount =
         Math.min(
             ChangeBlock.MAX_CHANGE_COUNT, ChangeBlock.MAX_CELL_COUNT / Math.max(1, columns.length));
     List<ChangeBlock> blocks = new ArrayList<>();
-    long remainingCount = prefetchBatches(batches);
+    var encodedColumns = new BitSet();
+    Arrays.stream(columns).forEach(sections -> encodedColumns.set(sections.column));
+    transposer.setProjection(encodedColumns);
+    prefetchBatches(batches);
     int byteCount = 0;
     for (ChangeBatch batch : batches) {
       long startOffset = batch.baseOffset();
       for (change.wrap(converter.convertBatch(batch)); change.next(); ) {
-        if (types.getLength() == 0) {
-          // Nearly all states are 0, so only the others are written.
-          for (ColumnBuffers buffers : columns) {
-            buffers.states().writeZeros((int) Math.min(remainingCount, maxChangeCount));
-          }
-        }
-        remainingCount--;
-        addChange(batch.timestampMicros(), columns);
+        addChange(batch.timestampMicros());
         byteCount += change.getKeyLength() + change.getValueLength() + change.getUndoLength();
         if (byteCount >= TARGET_BLOCK_BYTES || types.getLength() == maxChangeCount) {
           addRange(batch.bucket(), startOffset, change.getOffset() + 1);
@@ -121,19 +98,16 @@ public final class BlockEncoder {
       blocks.add(finishBlock(columns));
     }
     change.releaseInput();
-    row.releaseArrays();
     return blocks;
   }
 
   /**
-   * Returns the number of changes. Another core wrote them, and these loads miss the cache
-   * together, whereas those of the parser would miss it one after another.
+   * Another core wrote the changes, and these loads miss the cache together, whereas those of the
+   * parser would miss it one after another.
    */
-  private long prefetchBatches(List<ChangeBatch> batches) {
-    long changeCount = 0;
+  private void prefetchBatches(List<ChangeBatch> batches) {
     int sum = 0;
     for (ChangeBatch batch : batches) {
-      changeCount += batch.changeCount();
       byte[] array = batch.array();
       int endOffset = batch.arrayOffset() + batch.byteCount();
       for (int offset = batch.arrayOffset(); offset < endOffset; offset += CACHE_LINE_BYTES) {
@@ -141,60 +115,15 @@ public final class BlockEncoder {
       }
     }
     prefetchedSum = sum;
-    return changeCount;
   }
 
-  private void addChange(long timestampMicros, ColumnBuffers[] columns) {
+  private void addChange(long timestampMicros) {
     ChangeType type = change.getType();
     types.writeByte(type.getCode());
     timestamps.writeLong(timestampMicros);
     distances.writeLong(
         type == ChangeType.INSERT ? 0 : change.getOffset() - change.getPreviousOffset());
-    change.readRow(row);
-    for (ColumnBuffers buffers : columns) {
-      if (row.isNull(buffers.column())) {
-        buffers.states().getArray()[types.getLength() - 1] = ChangeBlock.STATE_NULL;
-      } else {
-        copyCell(buffers, buffers.cells());
-      }
-    }
-    if (type == ChangeType.UPDATE) {
-      addOldCells(columns);
-    }
-  }
-
-  private void addOldCells(ColumnBuffers[] columns) {
-    row.applyUndo(change.getUndoOffset(), change.getSlotCount());
-    int changeIndex = types.getLength() - 1;
-    for (ColumnBuffers buffers : columns) {
-      if (buffers.slot() >= 0 && change.isSlotChanged(buffers.slot())) {
-        int state = ChangeBlock.STATE_CHANGED;
-        if (row.isNull(buffers.column())) {
-          state |= ChangeBlock.STATE_OLD_NULL;
-        } else {
-          copyCell(buffers, buffers.oldCells());
-        }
-        buffers.states().getArray()[changeIndex] |= (byte) state;
-      }
-    }
-  }
-
-  private void copyCell(ColumnBuffers buffers, ByteWriter cells) {
-    byte[] array = change.getArray();
-    int offset = row.getCellOffset(buffers.column());
-    if (buffers.width() == Long.BYTES) {
-      cells.writeLong(Bytes.getLong(array, offset));
-    } else if (buffers.width() == Integer.BYTES) {
-      cells.writeInt(Bytes.getInt(array, offset));
-    } else {
-      int length = row.getCellLength(buffers.column());
-      if (length <= SHORT_CELL_BYTES && offset <= array.length - SHORT_CELL_BYTES) {
-        cells.writeBytes(array, offset, SHORT_CELL_BYTES);
-        cells.truncate(cells.getLength() - SHORT_CELL_BYTES + length);
-      } else {
-        cells.writeBytes(array, offset, length);
-      }
-    }
+    transposer.addChange(change);
   }
 
   private void addRange(int bucket, long startOffset, long endOffset) {
@@ -207,24 +136,23 @@ public final class BlockEncoder {
     }
   }
 
-  private ChangeBlock finishBlock(ColumnBuffers[] columns) {
+  private ChangeBlock finishBlock(ColumnSections[] columns) {
+    transposer.flush();
     output.writeByte(FrameType.STREAM_CHANGES);
     ChangeBlock.writeRanges(ranges, output);
     List<OffsetRange> blockRanges = List.copyOf(ranges);
     ranges.clear();
-    int changeCount = types.getLength();
     moveSection(types, 1);
     moveSection(timestamps, Long.BYTES);
     moveSection(distances, Long.BYTES);
     byte[] header = takeOutput();
     byte[] @Nullable [] encodedColumns = new byte[allColumns.length][];
-    for (ColumnBuffers buffers : columns) {
-      output.writeVarInt(schema.getReference(buffers.column()));
-      buffers.states().truncate(changeCount);
-      moveSection(buffers.states(), 1);
-      moveSection(buffers.cells(), buffers.width());
-      moveSection(buffers.oldCells(), buffers.width());
-      encodedColumns[buffers.column()] = takeOutput();
+    for (ColumnSections sections : columns) {
+      output.writeVarInt(schema.getReference(sections.column));
+      moveSection(sections.states, 1);
+      moveSection(sections.cells, sections.width);
+      moveSection(sections.oldCells, sections.width);
+      encodedColumns[sections.column] = takeOutput();
     }
     trimColumnBuffers();
     return new ChangeBlock(blockRanges, header, encodedColumns);
@@ -233,10 +161,10 @@ public final class BlockEncoder {
   /** Includes the columns of earlier projections. */
   private void trimColumnBuffers() {
     var retention = new RetentionLimit(MAX_IDLE_COLUMN_BYTES);
-    for (ColumnBuffers buffers : allColumns) {
-      retention.trimBuffer(buffers.states());
-      retention.trimBuffer(buffers.cells());
-      retention.trimBuffer(buffers.oldCells());
+    for (ColumnSections sections : allColumns) {
+      retention.trimBuffer(sections.states);
+      retention.trimBuffer(sections.cells);
+      retention.trimBuffer(sections.oldCells);
     }
   }
 
