@@ -81,3 +81,10 @@ with less data than that still share row groups; see [compaction](compaction.md)
 
 One node at 100,000 writes/s of the reference workload, on a shared machine: tiering was 8.8% of the server's CPU time, and Zstandard 3.8%. Joining pages into files was 2.3%, and
 no other method more than 0.4%. Only another codec would gain much, at the cost in size shown above, so nothing was changed or tried.
+
+## Joining dictionary pages
+
+A page with a dictionary was decoded and encoded again whenever it joined a chunk: once in tiering, and once per compaction. Small dictionaries are now sorted, so those of a column with a few values are equal, and its pages are copied.
+Joining pages into a file took 119 ns per change instead of 145 (31 alternating rounds in one process on a busy machine; median ratio 0.82). Encoding a page took 1.008 times as long, which is within the noise.
+
+A minimum match of 7 with a 16-bit table compressed real text 11% faster, and the benchmark's words 5%. On whole pages the ratio was 0.98 in one series and 1.05 in another, for 0.7% more bytes, so it was not adopted.

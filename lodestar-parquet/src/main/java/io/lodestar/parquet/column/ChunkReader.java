@@ -127,7 +127,7 @@ public final class ChunkReader {
       int bodyOffset = chunkEnd - input.available();
       nextHeaderOffset = bodyOffset + header.getCompressed_page_size();
       if (header.isSetDictionary_page_header()) {
-        decodeDictionary(decompress(header, bodyOffset, dictionaryBody));
+        decodeDictionary(readDictionaryBody(header, bodyOffset));
         continue;
       }
       pageStartRow = pageEndRow;
@@ -144,6 +144,11 @@ public final class ChunkReader {
     pageHeaderOffset = chunkStart;
     pageStartRow = 0;
     pageEndRow = 0;
+  }
+
+  /** Returns the body of the dictionary page at {@code bodyOffset} of the chunk's array. */
+  ByteReader readDictionaryBody(PageHeader header, int bodyOffset) {
+    return decompress(header, bodyOffset, dictionaryBody);
   }
 
   private ByteReader decompress(PageHeader header, int bodyOffset, ByteWriter output) {

@@ -99,8 +99,8 @@ public final class ChunkWriter {
 
   /**
    * Appends the pages of a chunk of the same column, which is at {@code offset} of {@code array}.
-   * The buffer must be empty. A page is copied as it is, unless it refers to the source's
-   * dictionary or is uncompressed.
+   * The buffer must be empty. A page is copied as it is, unless it is uncompressed, or refers to a
+   * dictionary that differs from this chunk's.
    */
   public void appendChunk(ChunkInfo source, byte[] array, int offset) throws IOException {
     if (sourceReader == null) {
@@ -111,17 +111,24 @@ public final class ChunkWriter {
     long totalNullCount = nullCount + source.nullCount();
     int end = offset + source.length();
     ByteArrayInputStream input = new ByteArrayInputStream(array, offset, source.length());
+    boolean sharesDictionary = false;
     while (input.available() > 0) {
       int headerOffset = end - input.available();
       PageHeader header = Util.readPageHeader(input);
       int headerLength = end - input.available() - headerOffset;
       input.skipNBytes(header.getCompressed_page_size());
       if (!header.isSetData_page_header()) {
+        sharesDictionary =
+            dictionary != null
+                && dictionaryBackoff == 0
+                && dictionary.tryAdoptEntries(
+                    sourceReader.readDictionaryBody(header, headerOffset + headerLength));
         continue;
       }
       int pageRowCount = header.getData_page_header().getNum_values();
       Encoding encoding = header.getData_page_header().getEncoding();
-      if (encoding == Encoding.RLE_DICTIONARY || !source.isCompressed()) {
+      boolean usesDictionary = encoding == Encoding.RLE_DICTIONARY;
+      if ((usesDictionary && !sharesDictionary) || !source.isCompressed()) {
         page.copyPage(sourceReader.readDensePage((int) (rowCount - initialRowCount)), pageRowCount);
         finishPage(pageRowCount);
       } else {
@@ -129,8 +136,10 @@ public final class ChunkWriter {
         encodings.add(encoding);
         uncompressedLength += headerLength + header.getUncompressed_page_size();
         rowCount += pageRowCount;
-        // Other readers may expect a chunk's dictionary-encoded pages to come first.
-        dictionaryBackoff = Math.max(dictionaryBackoff, 1);
+        if (!usesDictionary) {
+          // Other readers may expect a chunk's dictionary-encoded pages to come first.
+          dictionaryBackoff = Math.max(dictionaryBackoff, 1);
+        }
       }
     }
     nullCount = totalNullCount;

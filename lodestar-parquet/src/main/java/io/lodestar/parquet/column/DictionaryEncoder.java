@@ -1,11 +1,14 @@
 package io.lodestar.parquet.column;
 
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.Schema;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Assigns ids to the distinct strings of a column chunk, as long as there are few of them. */
 final class DictionaryEncoder {
@@ -13,6 +16,9 @@ final class DictionaryEncoder {
   private static final int BYTES_PER_ENTRY = 32;
   private static final int SLOTS_PER_ENTRY = 4;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  /** A first page with at most this many entries sorts them. See {@link #tryAdoptEntries}. */
+  private static final int MAX_SORTED_ENTRY_COUNT = 64;
 
   private final int maxByteCount;
   private final int maxEntryCount;
@@ -62,10 +68,7 @@ final class DictionaryEncoder {
     int count = page.valueCount;
     for (int index = 0, offset = 0; index < count; index++) {
       int length = (int) page.values[index];
-      int id =
-          length < Long.BYTES
-              ? findOrAddShort(contents, offset, length)
-              : findOrAdd(contents, offset, length);
+      int id = findOrAdd(contents, offset, length);
       if (id < 0) {
         entryOffsets.size(initialEntryCount);
         shortEntries.size(initialEntryCount);
@@ -74,6 +77,9 @@ final class DictionaryEncoder {
       }
       ids[index] = id;
       offset += length;
+    }
+    if (initialEntryCount == 0 && getEntryCount() <= MAX_SORTED_ENTRY_COUNT) {
+      sortEntries(ids, count);
     }
     // Ids that do not straddle bytes leave their frequencies visible to the compressor.
     int width = 1;
@@ -90,11 +96,58 @@ final class DictionaryEncoder {
     return true;
   }
 
+  /**
+   * Adds the entries of another chunk, and returns whether each has the same id here, so that the
+   * pages of that chunk are valid in this one. That is the rule for a column with a few values.
+   *
+   * @param source the body of a dictionary page, followed by eight readable bytes
+   */
+  boolean tryAdoptEntries(ByteReader source) {
+    for (int id = 0; source.hasRemaining(); id++) {
+      int length = source.readInt();
+      if (findOrAdd(source.getArray(), source.skip(length), length) != id) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void clear() {
     entries.clear();
     entryOffsets.clear();
     shortEntries.clear();
     Arrays.fill(table, (short) 0);
+  }
+
+  /** Renumbers the entries in the order of their contents, and updates {@code ids}. */
+  private void sortEntries(long[] ids, int count) {
+    byte[] unsorted = Arrays.copyOf(entries.getArray(), entries.getLength() + Long.BYTES);
+    int[] starts = entryOffsets.intStream().map(offset -> offset + Integer.BYTES).toArray();
+    int[] ends =
+        Arrays.stream(starts)
+            .map(start -> start + Bytes.getInt(unsorted, start - Integer.BYTES))
+            .toArray();
+    int[] order = IntStream.range(0, starts.length).toArray();
+    IntArrays.quickSort(
+        order,
+        (left, right) ->
+            Arrays.compareUnsigned(
+                unsorted, starts[left], ends[left], unsorted, starts[right], ends[right]));
+    clear();
+    int[] newIds = new int[order.length];
+    for (int id : order) {
+      newIds[id] = findOrAdd(unsorted, starts[id], ends[id] - starts[id]);
+    }
+    for (int index = 0; index < count; index++) {
+      ids[index] = newIds[(int) ids[index]];
+    }
+  }
+
+  /** Returns the id of a value, or -1 if it is new and the dictionary is full. */
+  private int findOrAdd(byte[] array, int offset, int length) {
+    return length < Long.BYTES
+        ? findOrAddShort(array, offset, length)
+        : findOrAddLong(array, offset, length);
   }
 
   private int findOrAddShort(byte[] array, int offset, int length) {
@@ -110,7 +163,7 @@ final class DictionaryEncoder {
     return addEntry(slot, word, array, offset, length);
   }
 
-  private int findOrAdd(byte[] array, int offset, int length) {
+  private int findOrAddLong(byte[] array, int offset, int length) {
     int slot = (int) Schema.hashKey(array, offset, length) & (table.length - 1);
     byte[] stored = entries.getArray();
     for (; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
