@@ -46,3 +46,32 @@ Single runs of the same benchmark, by column, in which LZ4 took 1.09 µs on the 
 The guess was that the transposition's per-cell calls dominate the server's share, and that transposing one column at a time would
 halve it. A node's profile showed the first read of each change instead, a cache miss on bytes that a shard's core had written. The
 encoder was not rewritten.
+
+## Second round: one column at a time
+
+The encoder now stages 64 changes and splits them one column at a time, as [the Parquet writer](parquet-writer.md#second-round) does. In 31 alternating rounds in one process on a busy machine, with batches of 8 to 23 changes,
+it took 753 ns per change instead of 897, and the median ratio was 0.85. The frames are the same bytes. LZ4 is now 70% of the encoder.
+
+A reader used to grant credit for every 128 KiB, and now does so for every quarter of its window, which is 1 MiB on a small cluster. Receiving those grants had been 8% of the stream loop's samples. The gain was not measured by itself.
+
+**The floor is the kernel's.** One thread that sent the job's frames to 36 loopback sockets took this CPU time, in three rounds:
+
+| | ns per byte |
+|---|---|
+| One `send` per frame | 0.31, 0.31, 0.34 |
+| Pieces of 64 KiB, each after a `getsockopt`, as the [send window](send-window.md) does | 0.39, 0.31, 0.38 |
+| `sendfile` from one `memfd` per distinct frame | 0.58, 0.64, 0.59 |
+
+At about 2,500 B per change, that is 0.8 µs. I had expected `sendfile` to save the 36 copies; it took twice as long.
+
+Nothing beat LZ4 either. These are medians of 25 alternating rounds on sections of about 128 KB, as ns per byte and the compressed size. The real text is the descriptions of Debian's packages.
+
+| | The benchmark's words | Real text |
+|---|---|---|
+| LZ4 (kept) | 2.12; 56% | 2.03; 62% |
+| LZ4 in pieces of 64 KB, for which its hash table is twice as large | 2.24; 52% | 2.57; 59% |
+| A matcher in Java with 16,384 slots and matches of at most 8 bytes | 2.69; 50% | 3.29; 62% |
+| The same without branches, on two halves at once; the search alone | 2.10 | 2.61 |
+| zstd 1, minimum match 6 | 3.29; 34% | 3.23; 41% |
+
+A byte of text goes to 15 readers, so zstd's smaller frames save the kernel about what its search costs, and sending no compressed text at all costs about what LZ4 does.

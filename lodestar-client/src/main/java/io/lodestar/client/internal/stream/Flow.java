@@ -36,7 +36,8 @@ final class Flow implements ConnectionListener {
   /** High, because a congested network can delay an acknowledgment by seconds. */
   private static final int MAX_UNACKNOWLEDGED_CHECK_COUNT = 50;
 
-  private static final int MIN_GRANT_BYTES = 128 << 10;
+  /** Each grant wakes the server, so one waits until this part of the window is used. */
+  private static final int GRANTS_PER_WINDOW = 4;
 
   private final Key key;
   private final StreamSession session;
@@ -87,12 +88,10 @@ final class Flow implements ConnectionListener {
     sendFrame(StreamFrames.encodeAddBucket(range));
   }
 
-  /**
-   * Raises the server's credit to {@code windowBytes}, once it has used {@link #MIN_GRANT_BYTES}.
-   */
+  /** Raises the server's credit to {@code windowBytes}, unless it has used little of it. */
   void grantCredit(int windowBytes) {
     int byteCount = (int) (windowBytes - creditBytes);
-    if (byteCount >= MIN_GRANT_BYTES) {
+    if (byteCount >= windowBytes / GRANTS_PER_WINDOW) {
       sendFrame(StreamFrames.encodeCredit(byteCount));
       creditBytes = windowBytes;
     }
