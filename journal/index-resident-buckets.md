@@ -66,3 +66,19 @@ writeback queues of the others.
 
 All of the changes. The price is disk: a resident bucket takes about twice its rows, and at most four
 times. The tests restart and cut power while generations are being deleted.
+
+## How often to flush
+
+A flush stores every row that has changed since the last one, and those that the cache has moved, so fewer flushes store fewer rows. `IndexBenchmark` ran a quarter of one shard of the `memory` profile, with compressed runs:
+2.5 million keys, a cache of 1,175 MiB and a new hot set every 15 s. The sizes below are scaled to a whole shard. Each row is one run of 120 s on a busy machine, and all but the first ran at the same time.
+
+| Write buffer; puts between flushes | Flush CPU per put, ns | Bytes written per put |
+|---|---|---|
+| 1 GiB; 0.7 GiB, which `wal.retained-size=1GiB` forces on two shards | 655 | 92 |
+| 1 GiB; 1.5 GiB (before) | 509 | 77 |
+| 1.5 GiB, a third of the cache; 3 GiB (chosen) | 425 | 62 |
+| 1.8 GiB; 4 GiB | 374 | 53 |
+| 2.3 GiB; 6 GiB | 338 | 45 |
+
+A write is three puts, so the choice saves 0.25 µs and 45 B per write. A restart replays up to twice as much; that time was not measured. The last two rows would leave no room for the rows that change during a slow flush,
+and would need more WAL than the default retains. **A small `wal.retained-size` costs CPU time and disk writes,** because the WAL asks for a flush before it deletes a segment.

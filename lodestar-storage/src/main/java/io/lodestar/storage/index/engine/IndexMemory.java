@@ -7,10 +7,10 @@ import io.lodestar.core.memory.MemoryPool;
 
 /** The accounts of one shard's index, and the sizes that follow from their current limits. */
 public final class IndexMemory {
-  private static final long MAX_WRITE_BUFFER_BYTES = 1 << 30;
+  private static final long MAX_WRITE_BUFFER_BYTES = 2L << 30;
 
-  /** Bounds the WAL that a restart replays. */
-  private static final long MAX_UNFLUSHED_PUT_BYTES = 1536 << 20;
+  /** Bounds the WAL that a restart replays. journal/index-resident-buckets.md has the trade-off. */
+  private static final long MAX_UNFLUSHED_PUT_BYTES = 3L << 30;
 
   private static final long MIN_CACHE_BYTES = 224 << 10;
 
