@@ -4,6 +4,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
+import java.util.Map;
 
 /** The calls by which an operator sees and ends unfinished transactions. Each shard serves them. */
 public final class TransactionRpcs {
@@ -46,6 +47,8 @@ public final class TransactionRpcs {
    * @param voteHash identifies the part's prepare
    * @param voteDigest the sum of the hashes of all prepares that the decision names, or 0 if
    *     unknown
+   * @param cutNumber that of the decision if the part has applied, and otherwise that of its
+   *     prepare
    */
   public record PendingTransaction(
       String id,
@@ -55,7 +58,8 @@ public final class TransactionRpcs {
       long ageMillis,
       String detail,
       long voteHash,
-      long voteDigest) {}
+      long voteDigest,
+      long cutNumber) {}
 
   /**
    * Unless {@code ids} is empty, it selects all parts of those transactions, whatever their age.
@@ -67,8 +71,11 @@ public final class TransactionRpcs {
 
   /**
    * Either applies the parts in doubt, or discards them and forgets applied and incomplete ones.
+   *
+   * @param cutNumbers by id, the cut number of the transaction's decision. With another one, a cut
+   *     would split it.
    */
-  public record ResolveTransactions(List<String> ids, boolean isCommit) {}
+  public record ResolveTransactions(Map<String, Long> cutNumbers, boolean isCommit) {}
 
   private TransactionRpcs() {}
 }

@@ -13,8 +13,8 @@ import io.lodestar.server.bucket.transaction.LeaderTransactions;
 import io.lodestar.server.bucket.transaction.TransactionInspector;
 import io.lodestar.server.bucket.transaction.TransactionSummary;
 import io.lodestar.server.shard.Shard;
+import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,13 +70,15 @@ public final class TransactionAdminService {
   }
 
   private Empty resolveTransactions(ResolveTransactions request) {
-    for (AttemptId attempt : parseIds(request.ids())) {
-      streamLeaders(shard).forEach(leader -> leader.forceOutcome(attempt, request.isCommit()));
+    for (AttemptId attempt : parseIds(request.cutNumbers().keySet())) {
+      long cutNumber = request.cutNumbers().getOrDefault(attempt.toString(), 0L);
+      streamLeaders(shard)
+          .forEach(leader -> leader.forceOutcome(attempt, request.isCommit(), cutNumber));
     }
     return Empty.INSTANCE;
   }
 
-  private static Set<AttemptId> parseIds(List<String> ids) {
+  private static Set<AttemptId> parseIds(Collection<String> ids) {
     checkArgument(
         ids.size() <= TransactionRpcs.MAX_ID_COUNT,
         "%s ids exceed the limit of %s",

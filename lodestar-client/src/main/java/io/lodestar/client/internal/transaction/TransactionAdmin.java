@@ -23,8 +23,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -91,7 +93,7 @@ public final class TransactionAdmin {
                       + id
                       + " prove that it must be "
                       + (isCommit ? "aborted" : "committed"));
-              return applyOutcomes(isCommit ? ids : List.of(), ids);
+              return applyOutcomes(isCommit ? ids : List.of(), ids, parts);
             });
   }
 
@@ -130,24 +132,38 @@ public final class TransactionAdmin {
                           committedIds.add(id);
                         }
                       });
-              return applyOutcomes(committedIds, resolvedIds);
+              return applyOutcomes(committedIds, resolvedIds, allParts);
             });
   }
 
   /** The applied parts are the proof of a commit, so they are forgotten last. */
-  private CompletableFuture<Empty> applyOutcomes(List<String> committedIds, List<String> allIds) {
+  private CompletableFuture<Empty> applyOutcomes(
+      List<String> committedIds, List<String> allIds, List<PendingTransaction> parts) {
     long deadlineNanos =
         client.getLoop().getNanoTime() + client.getConfig().requestTimeout().toNanos();
-    return repeatRequest(new TransactionRpcs.ResolveTransactions(committedIds, true), deadlineNanos)
+    return repeatRequest(
+            new TransactionRpcs.ResolveTransactions(findCutNumbers(committedIds, parts), true),
+            deadlineNanos)
         .thenCompose(
             unused ->
                 repeatRequest(
-                    new TransactionRpcs.ResolveTransactions(allIds, false), deadlineNanos));
+                    new TransactionRpcs.ResolveTransactions(findCutNumbers(allIds, parts), false),
+                    deadlineNanos));
+  }
+
+  /** The number of a decision is the greatest of its prepares. */
+  private static Map<String, Long> findCutNumbers(
+      List<String> ids, List<PendingTransaction> parts) {
+    Map<String, Long> cutNumbers = new TreeMap<>();
+    parts.stream()
+        .filter(part -> ids.contains(part.id()))
+        .forEach(part -> cutNumbers.merge(part.id(), part.cutNumber(), Math::max));
+    return cutNumbers;
   }
 
   private CompletableFuture<Empty> repeatRequest(
       TransactionRpcs.ResolveTransactions request, long deadlineNanos) {
-    if (request.ids().isEmpty()) {
+    if (request.cutNumbers().isEmpty()) {
       return completedFuture(Empty.INSTANCE);
     }
     var pause = new CompletableFuture<Empty>();
@@ -159,7 +175,7 @@ public final class TransactionAdmin {
               return pause;
             },
             client.getLoop())
-        .thenCompose(unused -> fetchParts(request.ids()))
+        .thenCompose(unused -> fetchParts(List.copyOf(request.cutNumbers().keySet())))
         .thenCompose(
             parts -> {
               if (request.isCommit()

@@ -88,8 +88,8 @@ public final class LeaderTransactions {
   }
 
   /** See {@link TransactionRpcs.ResolveTransactions}. */
-  public void forceOutcome(AttemptId attempt, boolean isCommit) {
-    participant.forceOutcome(attempt, isCommit);
+  public void forceOutcome(AttemptId attempt, boolean isCommit, long cutNumber) {
+    participant.forceOutcome(attempt, isCommit, cutNumber);
     if (!isCommit && scope.table().getIncompleteAttempts().containsKey(attempt)) {
       unloggedDismissals.add(attempt);
     }

@@ -49,6 +49,7 @@ final class Participation {
   static Participation ofResolution(AttemptId attempt, ResolvedPart part, long nowNanos) {
     var resolved =
         new Participation(attempt, new Seniority(0, 0), Phase.RESOLVED, NO_WRITE, nowNanos);
+    resolved.cutNumber = part.cutNumber();
     resolved.offset = part.offset();
     resolved.prepareIndex = part.prepareIndex();
     resolved.voteDigest = part.voteDigest();

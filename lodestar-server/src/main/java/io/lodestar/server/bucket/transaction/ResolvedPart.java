@@ -9,12 +9,14 @@ import io.lodestar.core.bytes.ByteWriter;
  * @param offset that of its first change, or {@link TransactionMessage.Resolved#LOST}
  * @param voteDigest see {@link CommitDecision#computeVoteDigest}, or 0 if an operator committed it
  */
-record ResolvedPart(long offset, long prepareIndex, long voteDigest) {
+record ResolvedPart(long cutNumber, long offset, long prepareIndex, long voteDigest) {
   static ResolvedPart read(ByteReader input) {
-    return new ResolvedPart(input.readVarLong() - 1, input.readVarLong(), input.readLong());
+    return new ResolvedPart(
+        input.readVarLong(), input.readVarLong() - 1, input.readVarLong(), input.readLong());
   }
 
   void write(ByteWriter output) {
+    output.writeVarLong(cutNumber);
     output.writeVarLong(offset + 1);
     output.writeVarLong(prepareIndex);
     output.writeLong(voteDigest);

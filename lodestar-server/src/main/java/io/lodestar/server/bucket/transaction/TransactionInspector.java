@@ -138,7 +138,8 @@ public final class TransactionInspector {
         ageMillis,
         Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."),
         part == null ? 0 : CommitDecision.hashVote(groupId, part.prepareIndex),
-        part == null ? 0 : part.voteDigest);
+        part == null ? 0 : part.voteDigest,
+        part == null ? 0 : part.cutNumber);
   }
 
   private long measureAgeMillis(long startNanos) {

@@ -174,7 +174,7 @@ final class TransactionParticipant {
   }
 
   /** Applies an operator's verdict on an attempt in doubt. */
-  void forceOutcome(AttemptId attempt, boolean isCommit) {
+  void forceOutcome(AttemptId attempt, boolean isCommit, long cutNumber) {
     Participation participation = participations.get(attempt);
     if (participation == null || !participation.isInDoubt) {
       return;
@@ -182,7 +182,7 @@ final class TransactionParticipant {
     if (!isCommit) {
       release(participation);
     } else if (participation.phase == Phase.PREPARED) {
-      queueCommit(participation, cuts.getCutNumber());
+      queueCommit(participation, cutNumber);
     }
   }
 
@@ -478,9 +478,11 @@ final class TransactionParticipant {
     TransactionTable.logResolution(
         scope.entry().getRecords(),
         participation.attempt,
-        participation.cutNumber,
         new ResolvedPart(
-            participation.offset, participation.prepareIndex, participation.voteDigest));
+            participation.cutNumber,
+            participation.offset,
+            participation.prepareIndex,
+            participation.voteDigest));
     entryTasks.add(
         () -> {
           participation.phase = Phase.RESOLVED;

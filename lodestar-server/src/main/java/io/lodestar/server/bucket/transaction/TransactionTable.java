@@ -137,10 +137,8 @@ public final class TransactionTable implements BucketStateModule {
     records.writeSizedBytes(write);
   }
 
-  static void logResolution(
-      ByteWriter records, AttemptId attempt, long cutNumber, ResolvedPart part) {
+  static void logResolution(ByteWriter records, AttemptId attempt, ResolvedPart part) {
     startRecord(records, Entries.RESOLUTION, attempt);
-    records.writeVarLong(cutNumber);
     part.write(records);
   }
 
@@ -191,9 +189,10 @@ public final class TransactionTable implements BucketStateModule {
       case Entries.PREPARE -> applyPrepare(attempt, input, entry);
       case Entries.RESOLUTION -> {
         checkState(prepares.remove(attempt) != null, "attempt %s is not prepared", attempt);
-        resolvedCutNumber = Math.max(resolvedCutNumber, input.readVarLong());
+        ResolvedPart part = ResolvedPart.read(input);
+        resolvedCutNumber = Math.max(resolvedCutNumber, part.cutNumber());
         cutNumber = Math.max(cutNumber, resolvedCutNumber);
-        resolutions.put(attempt, ResolvedPart.read(input));
+        resolutions.put(attempt, part);
       }
       case Entries.RELEASE -> {
         PreparedPart part = resolutions.remove(attempt) == null ? prepares.remove(attempt) : null;
@@ -239,7 +238,10 @@ public final class TransactionTable implements BucketStateModule {
             }
             addIncompleteAttempt(attempt, new long[] {0});
             return new ResolvedPart(
-                TransactionMessage.Resolved.LOST, part.prepareIndex(), part.voteDigest());
+                part.cutNumber(),
+                TransactionMessage.Resolved.LOST,
+                part.prepareIndex(),
+                part.voteDigest());
           });
     }
   }

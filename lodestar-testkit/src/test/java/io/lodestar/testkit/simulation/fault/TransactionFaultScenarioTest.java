@@ -374,6 +374,26 @@ class TransactionFaultScenarioTest {
   }
 
   @Test
+  void cutThatWaitsForOperatorsCommitHasTheWholeTransaction() {
+    var scenario = new TransactionScenario(3, SETTINGS);
+    TransactionMessage.Vote vote = leaveTransactionInDoubt(scenario);
+    deliverCommit(
+        scenario,
+        vote,
+        scenario.listTransactions().stream().mapToLong(PendingTransaction::voteHash).sum());
+    var cut =
+        CutFinder.findCut(
+            List.of(getContext(scenario.coordinator), getContext(scenario.participant)));
+    scenario.runMillis(3000);
+
+    assertThat(scenario.await(scenario.getAdmin().resolveTransactions())).isEmpty();
+
+    assertThat(scenario.await(cut))
+        .extracting(position -> position.getOffsets().get(0))
+        .containsExactly(2L, 2L);
+  }
+
+  @Test
   void prepareInDoubtThatTheDecisionDidNotNameIsLeftToTheOperator() {
     var scenario = new TransactionScenario(3, SETTINGS);
     TransactionMessage.Vote vote = leaveTransactionInDoubt(scenario);
