@@ -128,6 +128,11 @@ class Machine:
             file = Path(layout.output_directory, f"floor-{time.time():.0f}.txt.xz")
             file.write_bytes(lzma.compress(output))
 
+    def measure_disk_floor(self) -> None:
+        if self.role == "server":
+            command = [BUNDLE / "bin/disk_floor", self.directory / "disk-floor.data"]
+            (self.directory / "disk-floor.txt").write_bytes(subprocess.check_output(command))
+
     def start_services(self) -> None:
         layout = self.layout
         is_node = self.role in ("server", "spare")
@@ -298,6 +303,7 @@ class Machine:
 
 ACTIONS = {
     "floor": Machine.measure_floor,
+    "disk-floor": Machine.measure_disk_floor,
     "start": Machine.start_services,
     "start-spare": Machine.start_spare,
     "wait-for-load": Machine.wait_for_load,

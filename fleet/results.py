@@ -43,6 +43,7 @@ class MachineResult:
         layout = Layout.parse_json(read_text(directory / "layout.json.xz"))
         self.host, self.role = layout.host, layout.get_role()
         self.start_time = float(read_text(directory / "start-time.txt.xz") or "nan")
+        self.disk_read_rates = list(map(int, read_text(directory / "disk-floor.txt.xz").split()))
         self.log = [
             LogLine(datetime.fromisoformat(time).timestamp(), text, int(count or 1))
             for time, text, count in LOG_PATTERN.findall(read_text(directory / "main.log.xz"))

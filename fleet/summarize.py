@@ -135,6 +135,10 @@ class Summary:
                 m.get_samples(self.measurement)[0].get(f"lodestar_{name}", 0) for m in self.servers
             ]
             rows.append([f"{name} of the median server at 0 s", round(median(sizes))])
+        disk_rates = zip(*(m.disk_read_rates for m in self.servers), strict=True)
+        for depth, rates in zip((1, 64), disk_rates, strict=False):
+            label = f"random reads/s of an idle disk at depth {depth}: lowest; 10%; median"
+            rows.append([label, "; ".join(f"{get_quantile(rates, q):,}" for q in (0, 0.1, 0.5))])
         print_table(["Result", "Value"], rows)
         print_table(
             ["Phase", "Start", "Seconds"],
