@@ -16,6 +16,7 @@ tests:
       - {series: 'lodestar_problem{table="stock",kind="writes_stalled"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="disk_stalled"}', values: _x21 1x20}
       - {series: 'lodestar_problem{table="stock",kind="restore_failing"}', values: _x21 1x20}
+      - {series: 'lodestar_problem{table="stock",kind="cuts_blocked"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="transactions_blocked"}', values: 0x20 1x20}
       - {series: lodestar_replicas_recovering, values: 0x20 4x20}
       - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
@@ -47,6 +48,7 @@ tests:
           - {labels: '{alertname="LodestarBlobStoreDown"}', value: 1}
           - {labels: '{alertname="LodestarHistoryLag"}', value: 1}
           - {labels: '{alertname="LodestarHistoryDamaged"}', value: 1}
+          - {labels: '{alertname="LodestarCutsBlocked"}', value: 1}
           - {labels: '{alertname="LodestarRestoreFailing"}', value: 1}
           - {labels: '{alertname="LodestarRecoveringReplicaWaits"}', value: 1}
           - {labels: '{alertname="LodestarClockWrong"}', value: 1}

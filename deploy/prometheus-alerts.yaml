@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "A file in the history of table {{ $labels.table }} is lost; 'lodestar audit' names it."
 
+      - alert: LodestarCutsBlocked
+        expr: max by (table) (lodestar_problem{kind="cuts_blocked"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "History finds no cut of table {{ $labels.table }}; 'lodestar cluster status' has the cause."
+
       - alert: LodestarRestoreFailing
         expr: max by (table) (lodestar_problem{kind="restore_failing"}) > 0
         for: 5m

@@ -63,6 +63,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [How a stored row identifies its schema](schema-versions.md)
 - [Transactions in the client, over HTTP and in the checks](transaction-interfaces.md)
 - [Two-phase commit between buckets, and cuts](transactions.md)
+- [History publishes cuts](published-cuts.md)
 
 ## The index and the disk
 

@@ -90,6 +90,4 @@ Each of the model's 13 mutations was made in the Java code, and run on seeds fro
 
 A veto that skips its entry, which the model lacks, also needs a scripted scenario. The random runs' load ends, so they cannot show starvation, and a deposed leader rarely gets a query for its successor's attempt.
 
-## Not built
-
-History does not publish cuts, so a restore can hold part of a transaction, and Spark and Python need positions from `lodestar cut`.
+[History publishes cuts](published-cuts.md) for Spark, Python and restores.

@@ -10,4 +10,5 @@ Status: fixed.
 - **Rejected:** Only refusing a stale pinned commit, which would end every DataFrame of a written table after five minutes. Following the bases too: two tables do not load atomically, and a base without rows shows no offset.
 - **Test:** `EngineResultsIT.dataFrameOfViewFollowsLaterCommits` fails without the fix. `ViewRefreshTest` covers the verification. The original case passes on real processes.
 - **Cost:** Each load of the changelog by a view has a lag check. A query of a table whose bases are current opens the changelog files of its last five minutes of writes; it opened none. A DataFrame still fails once its commit is collected.
+- **Later:** The jar now [binds the view in the optimizer](../published-cuts.md#spark), which replaced this fix and `ViewRefreshTest`.
 - **Limit:** A repeated `collect()` of one DataFrame reuses its plan and asks no catalog, as for any table in Spark.

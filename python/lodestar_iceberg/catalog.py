@@ -60,16 +60,32 @@ class LodestarCatalog(RestCatalog):
         table: str,
         *,
         as_of: Time | None = None,
+        cut: int | None = None,
         columns: Sequence[str] | None = None,
         row_filter: Filter = "true",
         keys: Sequence[Key] | None = None,
     ) -> pa.RecordBatchReader:
         """Returns the rows after all tiered changes, or after those up to `as_of`.
 
-        Without `as_of`, this fails if history lags; `as_of="tiered"` skips that check.
+        Without `as_of`, a table with transactions ends at the newest cut, or at a `cut` from
+        `find_cut`. Without either, this fails if history lags; `as_of="tiered"` skips that check.
         """
+        if as_of is not None and cut is not None:
+            raise ValueError("as_of and cut exclude each other")
         suffix = "" if as_of is None else f"@{_format_time(as_of)}"
+        if cut is not None:
+            suffix = f"@cut={cut}"
         return self._scan_view(table, suffix, columns, row_filter, keys)
+
+    def find_cut(self, tables: Sequence[str]) -> int:
+        """Returns the id of the newest cut, at which `tables` have whole transactions.
+
+        This fails if the history or the cut of one of them lags.
+        """
+        if isinstance(tables, str):
+            raise TypeError(f"tables is the string '{tables}'; expected a list of names")
+        views = [self._fetch_view(table, "") for table in tables]
+        return max((int(view["properties"].get("lodestar.cut", 0)) for view in views), default=0)
 
     def scan_versions(
         self,
@@ -130,14 +146,11 @@ class LodestarCatalog(RestCatalog):
         row_filter: Filter,
         keys: Sequence[Key] | None,
     ) -> pa.RecordBatchReader:
-        if "@" in table:
-            raise ValueError(f"invalid table name '{table}'; pass a time or keys as arguments")
-        name = quote(table + suffix, safe="")
-        view = self._fetch_json("GET", self.url(f"namespaces/{_NAMESPACE}/views/{name}"))
-        properties = view["metadata"]["properties"]
+        view = self._fetch_view(table, suffix)
+        properties = view["properties"]
         bases = self.load_table((_NAMESPACE, properties["lodestar.base-table"]))
         changelog = self.load_table((_NAMESPACE, properties["lodestar.changelog-table"]))
-        view_columns = [field["name"] for field in view["metadata"]["schemas"][0]["fields"]]
+        view_columns = [field["name"] for field in view["schemas"][0]["fields"]]
         intervals = [name for name in view_columns if name in (VALID_FROM, VALID_TO)]
         schema = _select_columns(
             bases, [name for name in columns or view_columns if name not in intervals]
@@ -152,6 +165,14 @@ class LodestarCatalog(RestCatalog):
         for name in intervals:
             schema = schema.append(pa.field(name, TIMESTAMP_TYPE))
         return _create_reader(schema, batches, key_filter)
+
+    def _fetch_view(self, table: str, suffix: str) -> dict[str, Any]:
+        if "@" in table:
+            raise ValueError(f"invalid table name '{table}'; pass a time or keys as arguments")
+        name = quote(table + suffix, safe="")
+        url = self.url(f"namespaces/{_NAMESPACE}/views/{name}")
+        metadata: dict[str, Any] = self._fetch_json("GET", url)["metadata"]
+        return metadata
 
     def _fetch_json(
         self, method: str, url: str, body: list[dict[str, Any]] | None = None

@@ -127,6 +127,9 @@ public final class Admin {
    * acknowledged before this call, up to {@code asOf}. Its older history is readable at once, but
    * is copied in the background; see {@link #listIncompleteRestores}.
    *
+   * <p>A table that has had transactions is restored at a cut. With a time, or from another
+   * cluster, that is the last one that history has published. See also {@link #restoreTables}.
+   *
    * @param source the name or the UUID of the table to copy, which need not exist in this cluster
    * @param asOf the time of the last change to restore, or null for all
    * @param replicaCount 0 for that of the source
@@ -149,11 +152,40 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> restoreTableAsync(
       String table, String source, RestoreOptions options) {
+    return startRestore(table, source, options, RestoreCall.SharedCut.NONE);
+  }
+
+  /**
+   * Restores several tables at one cut, so that they have each of their common transactions whole
+   * or not at all. If it fails after some tables were created, the error names them.
+   *
+   * @param sourcesByTable the name or the UUID of each new table's source
+   * @return the new tables, in the map's order
+   */
+  @CanIgnoreReturnValue
+  public List<TableInfo> restoreTables(Map<String, String> sourcesByTable, RestoreOptions options) {
+    return context.awaitMutation(() -> restoreTablesAsync(sourcesByTable, options));
+  }
+
+  public CompletableFuture<List<TableInfo>> restoreTablesAsync(
+      Map<String, String> sourcesByTable, RestoreOptions options) {
+    var call =
+        new JointRestoreCall(
+            context,
+            sourcesByTable,
+            options,
+            (table, source, cut) -> startRestore(table, source, options, cut));
+    return context.failOnClose(
+        call.start(listTablesAsync()), ClientContext::newClosedDuringMutationException);
+  }
+
+  private CompletableFuture<TableInfo> startRestore(
+      String table, String source, RestoreOptions options, RestoreCall.SharedCut cut) {
     return withGeneration(
         table,
         generation ->
             context.failOnClose(
-                new RestoreCall(context, generation.version()).start(table, source, options),
+                new RestoreCall(context, generation.version()).start(table, source, options, cut),
                 ClientContext::newClosedDuringMutationException));
   }
 

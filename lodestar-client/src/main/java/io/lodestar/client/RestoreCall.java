@@ -3,13 +3,12 @@ package io.lodestar.client;
 import com.google.common.primitives.Longs;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.CutFinder;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.HistoryRpcs.RestoreTable;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.row.Timestamps;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -17,10 +16,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a restore, and repeats its request until the controller reports the table. */
 final class RestoreCall {
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** A live source with its end offsets in a cut, or the id of a published cut. */
+  record SharedCut(
+      @Nullable UUID tableUuid, long @Nullable [] endOffsets, @Nullable Long publishedId) {
+    static final SharedCut NONE = new SharedCut(null, null, null);
+  }
+
+  static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The codes with which the controller's leader ends a restore. */
   private static final Set<ErrorCode> REFUSAL_CODES =
@@ -44,21 +50,23 @@ final class RestoreCall {
     this.context = context;
   }
 
-  CompletableFuture<TableInfo> start(String table, String source, RestoreOptions options) {
-    Instant asOf = options.asOf();
-    long maxTimestamp = asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
+  /** {@code sharedCut} is that of a restore of several tables. */
+  CompletableFuture<TableInfo> start(
+      String table, String source, RestoreOptions options, SharedCut sharedCut) {
     return pollRestore(
             id ->
                 new RestoreTable(
                     id,
                     table,
-                    source,
-                    maxTimestamp,
+                    sharedCut.tableUuid() == null ? source : sharedCut.tableUuid().toString(),
+                    options.getMaxTimestampMicros(),
                     options.replicaCount(),
                     baseVersion,
                     options.tieredOnly(),
                     options.skipsOldHistory(),
-                    null))
+                    sharedCut.endOffsets(),
+                    options.ignoresTransactions(),
+                    sharedCut.publishedId()))
         .exceptionally(
             failure -> {
               LodestarException cause = ClientContext.convertFailure(failure);
@@ -108,7 +116,7 @@ final class RestoreCall {
   private CompletableFuture<RestoreTable> addEndOffsets(RestoreTable request, TableInfo source) {
     return context
         .openTable(source.name(), source.uuid())
-        .thenCompose(table -> findEndOffsets(table, source, request.maxTimestampMicros()))
+        .thenCompose(table -> findEndOffsets(table, source, request))
         .handle(
             (offsets, failure) -> {
               if (failure != null) {
@@ -120,10 +128,11 @@ final class RestoreCall {
 
   /** Resolves the position as a scan does, so the copy has the rows of that scan. */
   private static CompletableFuture<TablePosition> findEndOffsets(
-      TableContext table, TableInfo source, long maxTimestamp) {
-    if (!table.getInfo().uuid().equals(source.uuid())) {
-      throw new LodestarException(
-          ErrorCode.NOT_FOUND, "table " + source.uuid() + " was dropped during the restore");
+      TableContext table, TableInfo source, RestoreTable request) {
+    checkSource(table, source);
+    long maxTimestamp = request.maxTimestampMicros();
+    if (maxTimestamp == Long.MAX_VALUE && !request.ignoresTransactions()) {
+      return CutFinder.findCut(List.of(table)).thenApply(positions -> positions.get(0));
     }
     List<Integer> buckets = IntStream.range(0, source.bucketCount()).boxed().toList();
     var finder = new OffsetFinder(table);
@@ -132,7 +141,14 @@ final class RestoreCall {
         : finder.findOffsetsAsOf(buckets, maxTimestamp);
   }
 
-  private static LodestarException explainFailure(LodestarException failure) {
+  static void checkSource(TableContext table, TableInfo source) {
+    if (!table.getInfo().uuid().equals(source.uuid())) {
+      throw new LodestarException(
+          ErrorCode.NOT_FOUND, "table " + source.uuid() + " was dropped during the restore");
+    }
+  }
+
+  static LodestarException explainFailure(LodestarException failure) {
     return failure.getCode() == ErrorCode.UNAVAILABLE
         ? new LodestarException(
             ErrorCode.UNAVAILABLE,

@@ -1,5 +1,6 @@
 package io.lodestar.client;
 
+import io.lodestar.core.row.Timestamps;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,22 @@ import org.jspecify.annotations.Nullable;
  *     no leader
  * @param skipsOldHistory starts each bucket's history at its newest base. The rows are the same,
  *     and older files may be damaged.
+ * @param ignoresTransactions copies every available change, and not only those up to a cut. The
+ *     copy can then have part of a transaction.
  */
 public record RestoreOptions(
-    @Nullable Instant asOf, int replicaCount, boolean tieredOnly, boolean skipsOldHistory) {}
+    @Nullable Instant asOf,
+    int replicaCount,
+    boolean tieredOnly,
+    boolean skipsOldHistory,
+    boolean ignoresTransactions) {
+  /** Restores whole transactions. */
+  public RestoreOptions(
+      @Nullable Instant asOf, int replicaCount, boolean tieredOnly, boolean skipsOldHistory) {
+    this(asOf, replicaCount, tieredOnly, skipsOldHistory, /* ignoresTransactions= */ false);
+  }
+
+  long getMaxTimestampMicros() {
+    return asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
+  }
+}

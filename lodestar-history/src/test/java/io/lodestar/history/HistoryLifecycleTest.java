@@ -236,7 +236,8 @@ class HistoryLifecycleTest {
                 table.store,
                 table.getHead(),
                 Retention.parse("6m").getCutoff(table.nowMicros, table.nowMicros),
-                List.of(0, 1, 2, 3))));
+                List.of(0, 1, 2, 3),
+                table.getHead().tiered().offsets())));
 
     assertThat(table.getHead().basePages()).isNotEmpty();
     assertThat(table.getHead().earliestOffsets()).containsOnly(0);

@@ -190,7 +190,8 @@ public final class TestTable {
     for (List<Integer> buckets : ExpiryPolicy.selectBuckets(getHead(), cutoff, 10)) {
       commitUpdate(
           new HistoryUpdate.ExpireHistory(
-              ExpiryPolicy.selectBases(store, getHead(), cutoff, buckets)));
+              ExpiryPolicy.selectBases(
+                  store, getHead(), cutoff, buckets, getHead().tiered().offsets())));
     }
   }
 

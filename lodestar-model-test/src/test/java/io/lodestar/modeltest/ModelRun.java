@@ -10,6 +10,7 @@ import io.lodestar.modeltest.generator.RandomChoices;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.harness.RegionalSettings;
+import io.lodestar.modeltest.write.BasketChecks;
 import io.lodestar.modeltest.write.StalledCommitChecks;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -120,6 +121,12 @@ final class ModelRun {
         runReadSteps(readers.getFlinkSteps());
       }
       runReadSteps(ReadSteps.FINAL_STEPS);
+      if (phase == Phase.COMPACTED) {
+        runStep(
+            seeds.getFirst(),
+            "cuts and restores of baskets",
+            random -> BasketChecks.checkConservation(cluster, random));
+      }
       System.err.println(
           "Seeds "
               + seeds.getFirst()

@@ -101,9 +101,16 @@ public final class LodestarCatalog extends SparkCatalog {
     }
   }
 
-  private Table loadRows(Identifier identifier, String viewName) throws NoSuchTableException {
+  /** Loads the view {@code identifier}, which has no position, at the cut {@code cutId}. */
+  RowsTable loadRowsAtCut(Identifier identifier, String cutId) throws NoSuchTableException {
+    return loadRows(identifier, insertPosition(identifier.name(), "cut=" + cutId));
+  }
+
+  RowsTable loadRows(Identifier identifier, String viewName) throws NoSuchTableException {
     try {
-      return new RowsTable(super.loadView(Identifier.of(identifier.namespace(), viewName)));
+      return new RowsTable(
+          super.loadView(Identifier.of(identifier.namespace(), viewName)),
+          /* isCurrent= */ viewName.matches("[^@]*(@bucket=.*)?"));
     } catch (NoSuchViewException e) {
       throw new NoSuchTableException(identifier);
     }

@@ -9,6 +9,7 @@ public final class LodestarExtensions implements SparkSessionExtensionsProvider 
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
     extensions.injectResolutionRule(ResolveLodestarTables::new);
+    extensions.injectOptimizerRule(BindCurrentRows::new);
     extensions.injectOptimizerRule(session -> new CheckTimestampConditions());
     return BoxedUnit.UNIT;
   }

@@ -10,9 +10,12 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /**
- * Represents a view of rows until {@link ResolveLodestarTables} replaces it by the view's query.
+ * Represents a view of rows until {@link ResolveLodestarTables} or {@link BindCurrentRows} replaces
+ * it by the view's query.
+ *
+ * @param isCurrent whether its name has no position, so that each query reads the newest rows
  */
-record RowsTable(View view) implements SupportsRead {
+record RowsTable(View view, boolean isCurrent) implements SupportsRead {
   @Override
   public String name() {
     return view.name();

@@ -22,6 +22,7 @@ public record HealthProblem(Kind kind, String message, List<String> tables) {
     BLOB_STORE_DOWN(ClusterHealth.DEGRADED),
     HISTORY_DAMAGED(ClusterHealth.DEGRADED),
     HISTORY_LAG(ClusterHealth.DEGRADED),
+    CUTS_BLOCKED(ClusterHealth.DEGRADED),
     RESTORE_FAILING(ClusterHealth.DEGRADED),
     UNDER_REPLICATED(ClusterHealth.DEGRADED),
     CONTROLLER_UNDER_REPLICATED(ClusterHealth.DEGRADED),

@@ -119,7 +119,10 @@ public final class HistoryRpcs {
    * @param tieredOnly whether to leave out the changes of a live source that are not tiered
    * @param skipsOldHistory whether each bucket's history starts at its newest base
    * @param endOffsets for a live source, the offsets that the copy must reach, by bucket; null
-   *     until a {@link RestoreStatus} has asked for them
+   *     until a {@link RestoreStatus} has asked for them. Without a time, they are a cut unless
+   *     {@code ignoresTransactions}.
+   * @param ignoresTransactions whether the copy may have part of a transaction
+   * @param cutId the published cut of a {@link RestorePlan}, or null to choose one
    */
   public record RestoreTable(
       UUID requestId,
@@ -130,7 +133,9 @@ public final class HistoryRpcs {
       long baseVersion,
       boolean tieredOnly,
       boolean skipsOldHistory,
-      long @Nullable [] endOffsets) {
+      long @Nullable [] endOffsets,
+      boolean ignoresTransactions,
+      @Nullable Long cutId) {
     /** Returns this request for the changes of {@code liveSource} below {@code newEndOffsets}. */
     public RestoreTable withEndOffsets(TableInfo liveSource, long[] newEndOffsets) {
       return new RestoreTable(
@@ -142,7 +147,9 @@ public final class HistoryRpcs {
           baseVersion,
           tieredOnly,
           skipsOldHistory,
-          newEndOffsets);
+          newEndOffsets,
+          ignoresTransactions,
+          cutId);
     }
   }
 
@@ -159,6 +166,24 @@ public final class HistoryRpcs {
   public static final RpcMethod<RestoreTable, RestoreStatus> RESTORE_TABLE =
       RpcMethod.of(
           "history.restoreTable", RestoreTable.class, RestoreStatus.class, Permission.ADMIN);
+
+  /** Asks at which cut to restore {@code sources}. The fields are those of {@link RestoreTable}. */
+  public record PlanRestores(
+      UUID requestId, List<String> sources, long maxTimestampMicros, boolean tieredOnly) {}
+
+  /**
+   * What the restores of several tables share. Both maps are by source.
+   *
+   * @param isReady if false, the call must be repeated
+   * @param liveSources the tables of which the caller takes a cut itself
+   * @param cutIds the published cut of each source that needs one
+   */
+  public record RestorePlan(
+      boolean isReady, Map<String, TableInfo> liveSources, Map<String, Long> cutIds) {}
+
+  /** It needs the controller, and changes nothing. */
+  public static final RpcMethod<PlanRestores, RestorePlan> PLAN_RESTORES =
+      RpcMethod.of("history.planRestores", PlanRestores.class, RestorePlan.class, Permission.ADMIN);
 
   /** The result of {@link #LIST_RESTORES}. */
   public record RestoreList(List<IncompleteRestore> restores) {}

@@ -32,6 +32,9 @@ public record TableInfo(
   /** Marks a restored table. Its value is the UUID of the source table. */
   public static final String RESTORED_OPTION = "restored-from";
 
+  /** The time of the cut at which a table with transactions was restored, in ISO 8601. */
+  public static final String RESTORED_CUT_OPTION = "restored-cut";
+
   /** Sets {@link #replicaCount} in a change of the options. It is not stored among them. */
   public static final String REPLICAS_OPTION = "replicas";
 

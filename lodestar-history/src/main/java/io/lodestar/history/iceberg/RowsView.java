@@ -11,6 +11,7 @@ import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BaseSummary;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
@@ -27,8 +28,7 @@ import org.apache.iceberg.types.Types;
  * the later changes that no later change names as its previous offset. A view of versions keeps the
  * replaced rows too, each with the interval in which it was current. The SQL is generated anew for
  * each request. It pins both tables to one commit by the names {@code TABLE@SEQUENCE@UUID}, because
- * Spark cannot resolve an unqualified name with {@code VERSION AS OF} in a view. The exception is
- * the changelog of {@link #ofLatestRows}.
+ * Spark cannot resolve an unqualified name with {@code VERSION AS OF} in a view.
  */
 public final class RowsView {
   /**
@@ -52,8 +52,6 @@ public final class RowsView {
 
   private final int[] buckets;
 
-  private final boolean followsChangelog;
-
   private RowsView(
       RangeIndex index,
       TableKind baseKind,
@@ -68,8 +66,7 @@ public final class RowsView {
         endOffsets,
         maxTimestamp,
         validFromTimestamp,
-        IntStream.range(0, endOffsets.length).toArray(),
-        /* followsChangelog= */ false);
+        IntStream.range(0, endOffsets.length).toArray());
   }
 
   private RowsView(
@@ -79,9 +76,7 @@ public final class RowsView {
       long[] endOffsets,
       long maxTimestamp,
       OptionalLong validFromTimestamp,
-      int[] buckets,
-      boolean followsChangelog) {
-    this.followsChangelog = followsChangelog;
+      int[] buckets) {
     this.validFromTimestamp = validFromTimestamp;
     this.buckets = buckets;
     this.index = index;
@@ -103,15 +98,6 @@ public final class RowsView {
         tiered.offsets(),
         Longs.max(tiered.timestamps()),
         OptionalLong.empty());
-  }
-
-  /**
-   * Like {@link #ofTieredRows}, but the SQL also replays the changes of later commits, as {@link
-   * ViewRefresh} describes. The properties name only this commit.
-   */
-  public static RowsView ofLatestRows(RangeIndex index) {
-    RowsView view = ofTieredRows(index);
-    return view.copyWith(view.buckets, /* newFollowsChangelog= */ true);
   }
 
   /**
@@ -170,19 +156,8 @@ public final class RowsView {
 
   /** Returns the view of only {@code newBuckets}, which are distinct. */
   public RowsView selectBuckets(int[] newBuckets) {
-    return copyWith(newBuckets, followsChangelog);
-  }
-
-  private RowsView copyWith(int[] newBuckets, boolean newFollowsChangelog) {
     return new RowsView(
-        index,
-        baseKind,
-        starts,
-        endOffsets,
-        maxTimestamp,
-        validFromTimestamp,
-        newBuckets,
-        newFollowsChangelog);
+        index, baseKind, starts, endOffsets, maxTimestamp, validFromTimestamp, newBuckets);
   }
 
   private static void checkTiered(RangeIndex index, long[] endOffsets, long maxTimestamp) {
@@ -203,10 +178,18 @@ public final class RowsView {
           "retention has removed the history of bucket %s at %s",
           bucket,
           Timestamps.toInstant(maxTimestamp));
-      Base base = index.findBase(bucket, endOffsets[bucket]);
-      starts.add(base == null ? new Start(0, 0) : new Start(base.endOffset(), base.timestamp()));
+      starts.add(findStart(index, bucket, endOffsets[bucket]));
     }
     return starts;
+  }
+
+  private static Start findStart(RangeIndex index, int bucket, long endOffset) {
+    BaseSummary newest = index.getHead().baseSummaries().get(bucket);
+    if (newest.endOffset() <= endOffset) {
+      return new Start(newest.endOffset(), newest.timestamp());
+    }
+    Base base = index.findBase(bucket, endOffset);
+    return base == null ? new Start(0, 0) : new Start(base.endOffset(), base.timestamp());
   }
 
   /** Returns the view metadata. Its properties describe the query for engines without Spark SQL. */
@@ -235,6 +218,7 @@ public final class RowsView {
         .put("timestamp-ms", nowMillis);
     ObjectNode properties = metadata.putObject("properties");
     properties
+        .put("lodestar.table-uuid", table.uuid().toString())
         .put("lodestar.base-table", getPinnedName(table, baseKind))
         .put("lodestar.changelog-table", getPinnedName(table, TableKind.CHANGELOG))
         .put("lodestar.base-offsets", Longs.join(",", getBaseOffsets()))
@@ -303,9 +287,7 @@ public final class RowsView {
         buckets.length < endOffsets.length
             ? " AND _bucket IN (" + Ints.join(",", buckets) + ")"
             : "";
-    String suffix = followsChangelog && kind == TableKind.CHANGELOG ? ViewRefresh.SUFFIX : "";
-    return "`%s%s` WHERE %s%s"
-        .formatted(getPinnedName(table, kind), suffix, condition, bucketCondition);
+    return "`%s` WHERE %s%s".formatted(getPinnedName(table, kind), condition, bucketCondition);
   }
 
   private String getPinnedName(TableInfo table, TableKind kind) {
@@ -322,13 +304,6 @@ public final class RowsView {
 
   /** The offsets select the changes. The timestamps only prune files. */
   private String formatChangesCondition() {
-    if (followsChangelog) {
-      long[] bounds = ViewRefresh.estimateMinTimestamps(index.getHead());
-      return "_timestamp >= TIMESTAMP '%s' AND _offset >= %s"
-          .formatted(
-              formatTime(IntStream.of(buckets).mapToLong(bucket -> bounds[bucket]).min().orElse(0)),
-              formatBucketOffset(getBaseOffsets()));
-    }
     OptionalLong minTimestamp = findMinTimestamp();
     if (minTimestamp.isEmpty()) {
       return "false";

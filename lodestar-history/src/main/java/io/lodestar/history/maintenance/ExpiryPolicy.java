@@ -27,13 +27,22 @@ public final class ExpiryPolicy {
     return BasePolicy.divideBuckets(head, dueBuckets, maxTaskCount);
   }
 
-  /** Returns the end offset of the newest expired base of each of {@code buckets}. Blocks. */
+  /**
+   * Returns the end offset of the newest expired base of each of {@code buckets}, if one is above
+   * its earliest offset and at most its element of {@code maxOffsets}. Blocks.
+   */
   public static SortedMap<Integer, Long> selectBases(
-      TableStore store, Head head, Retention.Cutoff cutoff, List<Integer> buckets) {
+      TableStore store,
+      Head head,
+      Retention.Cutoff cutoff,
+      List<Integer> buckets,
+      long[] maxOffsets) {
     SortedMap<Integer, Long> endOffsets = new TreeMap<>();
     for (int bucket : buckets) {
       for (Base base : store.readBasePage(head, BasePage.getPageNumber(bucket)).getBases(bucket)) {
-        if (cutoff.isAfter(base.timestamp(), base.clusterAgeMicros())) {
+        if (base.endOffset() > head.earliestOffsets()[bucket]
+            && base.endOffset() <= maxOffsets[bucket]
+            && cutoff.isAfter(base.timestamp(), base.clusterAgeMicros())) {
           endOffsets.put(bucket, base.endOffset());
         }
       }

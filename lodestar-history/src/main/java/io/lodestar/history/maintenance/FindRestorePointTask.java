@@ -56,7 +56,7 @@ public record FindRestorePointTask(
 
   @Override
   public Result run(HistoryReader reader, long seed) throws IOException {
-    Commit commit = findSource(reader);
+    Commit commit = findSource(reader.getStore(), source);
     TableInfo table = commit.head().table();
     RangeIndex index =
         RestoreSourceStore.openIndex(reader.getStore().getTable(table.uuid()), commit.head());
@@ -82,11 +82,17 @@ public record FindRestorePointTask(
         List.of(),
         List.of(),
         new RestorePoint(
-            table, commit.headName(), endOffsets, hasLaterChanges, /* skipsOldHistory= */ false));
+            table,
+            commit.headName(),
+            endOffsets,
+            hasLaterChanges,
+            /* skipsOldHistory= */ false,
+            commit.head().cutLogId() != null,
+            /* cutTimestamp= */ null));
   }
 
-  private Commit findSource(HistoryReader reader) {
-    HistoryStore store = reader.getStore();
+  /** Returns the newest commit of the table with the UUID or the name {@code source}. Blocks. */
+  public static Commit findSource(HistoryStore store, String source) {
     UUID sourceUuid = parseUuid(source);
     List<UUID> uuids = sourceUuid != null ? List.of(sourceUuid) : store.findTables(source);
     List<Commit> candidates = new ArrayList<>();

@@ -39,6 +39,12 @@ public record Frontier(long[] offsets, long[] timestamps, SortedMap<Integer, Log
     return UnreliableTimes.uniteAll(logs.values().stream().map(LogSummary::unreliableTimes));
   }
 
+  /** Returns whether no bucket of {@code endOffsets} is beyond this position. */
+  public boolean contains(long[] endOffsets) {
+    return IntStream.range(0, offsets.length)
+        .allMatch(bucket -> endOffsets[bucket] <= offsets[bucket]);
+  }
+
   /** Returns whether any change may be part of a transaction between buckets. */
   public boolean hasTransactions() {
     return logs.values().stream().anyMatch(log -> log.firstPrepareOffset() != null);

@@ -152,7 +152,9 @@ class DamagedSourceTest {
             table.commit.headName(),
             endOffsets,
             /* hasLaterChanges= */ true,
-            /* skipsOldHistory= */ true);
+            /* skipsOldHistory= */ true,
+            false,
+            null);
     assertThatThrownBy(() -> verifyRestore(Long.MAX_VALUE, _ -> pointAtLostBase))
         .hasMessageContaining("no readable base");
   }

@@ -7,26 +7,37 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.lodestar.client.Field;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.NumericField;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.Transaction;
+import io.lodestar.client.Write;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
+import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
 import io.lodestar.testkit.process.IcebergTools;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -43,6 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("integration")
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EngineResultsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final double PRICE = 788.9317;
   private static final long STOCK = 0x1122334455667788L;
 
@@ -369,6 +381,103 @@ class EngineResultsIT {
     assertThat(evaluate("empty.select('price')")).hasToString("[{\"price\":200}]");
     assertThat(evaluate("current.select('price')")).hasToString("[{\"price\":200}]");
     assertThat(evaluate("tiered.select('price')")).hasToString("[{\"price\":100}]");
+  }
+
+  @Test
+  void cachedDataFrameKeepsItsRows() throws IOException {
+    Table table = createTable("cached", "id BIGINT");
+    commitIds(table, 0, 1);
+    assertThat(fetchIds("(kept := spark.table('lodestar.default.cached').where('id < 9').cache())"))
+        .containsExactly(0L);
+    commitIds(table, 1, 2);
+
+    assertThat(fetchIds("kept.select('id')")).containsExactly(0L);
+    assertThat(fetchIds("spark.table('lodestar.default.cached')")).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void dataFrameRefusesOtherColumnsAndAnotherTable() throws IOException {
+    createTable("replaced", "id BIGINT, low INT, high INT");
+    evaluate("(replaced := spark.table('lodestar.default.replaced')).limit(0)");
+
+    client
+        .getAdmin()
+        .alterColumns(
+            "replaced", new SchemaChange.RenameColumns(Map.of("low", "high", "high", "low")));
+    assertFails("replaced.select('low')", "columns have changed");
+    client.getAdmin().dropTable("replaced");
+    createTable("replaced", "id BIGINT, low INT, high INT");
+    assertFails("replaced.select('high')", "another table has taken the name");
+  }
+
+  @Test
+  void tablesOfOneQueryHaveWholeTransactions() throws Exception {
+    Table shelves = createStockTable("shelves");
+    Table carts = createStockTable("carts");
+    var isDone = new AtomicBoolean();
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(() -> moveUnits(shelves, carts, isDone));
+    String join =
+        "spark.table('lodestar.default.shelves').union(spark.table('lodestar.default.carts'))";
+    try {
+      Polling.waitUntil(
+          "a cut has transactions", TIMEOUT, () -> sumUnits("catalog.scan_rows('carts')") > 0);
+      // The DataFrames of the first query are created at different cuts.
+      evaluate("(early := spark.table('lodestar.default.shelves')).limit(0)");
+      long firstCount = sumUnits("catalog.scan_rows('carts')");
+      Polling.waitUntil(
+          "a later cut follows",
+          TIMEOUT,
+          () -> sumUnits("catalog.scan_rows('carts')") > firstCount);
+
+      assertThat(sumUnits("early.union(spark.table('lodestar.default.carts'))")).isZero();
+      assertThat(sumUnits(join)).isZero();
+      assertThat(
+              sumUnits(
+                  "spark.sql('SELECT sum(units) + (SELECT sum(units) FROM lodestar.default.carts)"
+                      + " units FROM lodestar.default.shelves')"))
+          .isZero();
+      long cutId = fetchIds("[{'id': catalog.find_cut(['shelves', 'carts'])}]").getFirst();
+      long cartCount = sumUnits("catalog.scan_rows('carts', cut=%d)".formatted(cutId));
+      Polling.waitUntil(
+          "a later cut follows", TIMEOUT, () -> sumUnits("catalog.scan_rows('carts')") > cartCount);
+      assertThat(sumUnits("catalog.scan_rows('shelves', cut=%d)".formatted(cutId)))
+          .isEqualTo(-cartCount);
+      assertThat(sumUnits("spark.table('lodestar.default.`carts@cut=%d`')".formatted(cutId)))
+          .isEqualTo(cartCount);
+      assertFails("catalog.scan_rows('carts', cut=7)", "no cut has the id 7");
+    } finally {
+      isDone.set(true);
+      load.get();
+    }
+  }
+
+  private static Table createStockTable(String name) {
+    Table table =
+        client.createTable(
+            TableSpec.of(name, Schema.parse("id BIGINT, units BIGINT", "id"))
+                .withBucketCount(3)
+                .withReplicaCount(1));
+    LongStream.range(0, 10).forEach(id -> table.upsertRow(Row.of("id", id).withValue("units", 0L)));
+    return table;
+  }
+
+  private static void moveUnits(Table source, Table target, AtomicBoolean isDone) {
+    NumericField<Long> units = Field.ofLong("units");
+    for (long index = 0; !isDone.get(); index++) {
+      client.commitTransaction(
+          new Transaction()
+              .addWrite(source, Write.update(Row.of("id", index % 10), units.addValue(-1L)))
+              .addWrite(target, Write.update(Row.of("id", index % 7), units.addValue(1L))));
+    }
+  }
+
+  private static long sumUnits(String expression) {
+    try {
+      return evaluate(expression).stream().mapToLong(row -> row.get("units").asLong()).sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

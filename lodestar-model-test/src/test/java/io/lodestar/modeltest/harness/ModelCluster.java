@@ -1,6 +1,8 @@
 package io.lodestar.modeltest.harness;
 
 import io.lodestar.client.Lodestar;
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.ProcessCluster;
@@ -48,6 +50,10 @@ public final class ModelCluster implements AutoCloseable {
 
   public Path getDirectory() {
     return processes.getDirectory();
+  }
+
+  public HistoryStore openHistories() {
+    return new HistoryStore(BlobStore.openDirectory(getDirectory().resolve("blob")), 0);
   }
 
   public String getCatalogUri() {

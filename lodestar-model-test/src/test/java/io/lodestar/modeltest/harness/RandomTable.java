@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.stream.StreamOptions;
@@ -115,12 +116,16 @@ public record RandomTable(
     TableModel copy =
         model.copyUpTo(asOf == null ? model.getEndOffsets() : model.findOffsetsAfter(asOf));
     if (random.nextBoolean()) {
-      cluster.getClient(ClientRole.ADMIN).getAdmin().restoreTable(copyName, name, asOf, 0);
+      // With a time, the model cannot predict the cut. BasketChecks covers that.
+      var options =
+          new RestoreOptions(asOf, 0, false, false, /* ignoresTransactions= */ asOf != null);
+      cluster.getClient(ClientRole.ADMIN).getAdmin().restoreTable(copyName, name, options);
     } else {
       List<String> arguments =
           new ArrayList<>(List.of("table", "restore", copyName, "--from=" + name));
       if (asOf != null) {
         arguments.add("--as-of=" + TextFormat.formatTime(random, asOf));
+        arguments.add("--ignore-transactions");
       } else if (random.nextBoolean()) {
         arguments.add("--skip-old-history");
         copy.expireChangesBelow(model.getTieredOffsets());

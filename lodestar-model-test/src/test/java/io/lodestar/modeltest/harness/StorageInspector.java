@@ -1,17 +1,17 @@
 package io.lodestar.modeltest.harness;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.lodestar.client.internal.stream.BucketStatus;
 import io.lodestar.client.internal.stream.OffsetFinder;
-import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.cut.CutLog;
 import io.lodestar.history.metadata.Head;
-import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.Segment;
-import io.lodestar.history.metadata.TableStore;
 import io.lodestar.launcher.Polling;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -27,12 +27,14 @@ public record StorageInspector(RandomTable table) {
         .isEqualTo(offsets);
   }
 
-  /** Waits until the leaders' hot logs start at {@code offsets}. */
+  /** Waits until the leaders' hot logs start at {@code offsets}, and the newest cut ends there. */
   public void waitUntilColdBelow(Map<Integer, Long> offsets) {
     Polling.waitUntil(
         "the hot logs start at " + offsets,
         ModelCluster.TIMEOUT,
         () -> fetchOffsets(BucketStatus::hotStartOffset).equals(offsets));
+    Polling.waitUntil(
+        "the newest cut ends at " + offsets, ModelCluster.TIMEOUT, this::isCutCurrent);
   }
 
   public void assertNotCompacted() {
@@ -62,11 +64,27 @@ public record StorageInspector(RandomTable table) {
         "all changes have expired", ModelCluster.TIMEOUT, () -> readHead().segments().isEmpty());
   }
 
+  private boolean isCutCurrent() {
+    Head head = findHead();
+    return head == null
+        || head.cutLogId() == null
+        || Arrays.equals(
+            new CutLog(table.cluster().openHistories(), head.cutLogId())
+                .readLatestCut()
+                .findEndOffsets(head),
+            head.tiered().offsets());
+  }
+
   private Head readHead() {
-    BlobStore blobs = BlobStore.openDirectory(table.cluster().getDirectory().resolve("blob"));
-    TableStore store =
-        new HistoryStore(blobs, 0).getTable(table.getHandle(ClientRole.ADMIN).getInfo().uuid());
-    return store.readHead(store.readMarker(store.findLatestSequence()).head());
+    return requireNonNull(findHead());
+  }
+
+  private Head findHead() {
+    return table
+        .cluster()
+        .openHistories()
+        .getTable(table.getHandle(ClientRole.ADMIN).getInfo().uuid())
+        .findLatestHead();
   }
 
   private Map<Integer, Long> fetchOffsets(ToLongFunction<BucketStatus> getOffset) {

@@ -17,7 +17,6 @@ import io.lodestar.history.blob.S3Options;
 import io.lodestar.history.iceberg.IcebergTables;
 import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.iceberg.TableKind;
-import io.lodestar.history.iceberg.ViewRefresh;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
@@ -43,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * Serves the read endpoints of the Iceberg REST catalog API. The namespace {@code default} has, for
  * each table NAME, the table {@code NAME_changelog} and the views of {@link ViewName}. The suffix
  * {@code @SEQUENCE} or {@code @SNAPSHOT_ID} gives the changelog as of that commit. Without a
- * position, both are refused while history lags; {@code @tiered} skips that check. A caller sees
- * only the tables that it may read.
+ * position, both are refused while history lags; {@code @tiered} skips that check. The view of a
+ * table with transactions ends at a published cut. A caller sees only the tables that it may read.
  */
 public final class IcebergCatalog implements HttpHandler {
   public static final String PATH = "/iceberg";
@@ -55,9 +54,7 @@ public final class IcebergCatalog implements HttpHandler {
       Pattern.compile(
           "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12}|"
               + ViewName.SNAPSHOT_ID_SYNTAX
-              + ")(?:@([-0-9a-f]{36})("
-              + ViewRefresh.SUFFIX
-              + ")?)?)?");
+              + ")(?:@([-0-9a-f]{36}))?)?");
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -176,9 +173,7 @@ public final class IcebergCatalog implements HttpHandler {
         throw newOutdatedViewException(table, "commit " + sequence + " is not stored any more");
       }
       if (index != null) {
-        if (parts.group(5) != null && kind == TableKind.CHANGELOG) {
-          index = refreshChangelog(table, index);
-        } else if (!name.contains("@")) {
+        if (!name.contains("@")) {
           checkLag(name, table, index);
         }
         long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
@@ -206,32 +201,6 @@ public final class IcebergCatalog implements HttpHandler {
     if (!ranges.isEmpty()) {
       metadata.withObjectProperty("properties").put("lodestar.unreliable-times", ranges);
     }
-  }
-
-  /** Returns the changelog with which the SQL of the commit {@code pinned} gives current rows. */
-  private RangeIndex refreshChangelog(TableInfo table, RangeIndex pinned) {
-    RangeIndex found = requireNonNull(readHistory(reader -> reader.openIndex(table)));
-    RangeIndex latest = found.getHead().sequence() > pinned.getHead().sequence() ? found : pinned;
-    checkLag(table.name(), table, latest);
-    var refresh = new ViewRefresh(pinned.getHead(), latest);
-    long cutoffMicros =
-        LagCheck.computeCutoffMicros(
-            node.config().get(Settings.TIERING_INTERVAL), node.clock().readTime().micros());
-    RangeIndex index =
-        readHistory(
-            _ -> {
-              if (refresh.canReplayLatest()) {
-                return latest;
-              }
-              return refresh.isPinnedCompleteBefore(cutoffMicros) ? pinned : null;
-            });
-    if (index == null) {
-      throw newOutdatedViewException(
-          table,
-          "commit %d is stale, and the later changes cannot be replayed on it"
-              .formatted(pinned.getHead().sequence()));
-    }
-    return index;
   }
 
   /** Not a 404, whose message Spark discards. */
@@ -298,21 +267,45 @@ public final class IcebergCatalog implements HttpHandler {
           "table '%s' has no stored commit with the snapshot id %d"
               .formatted(table.name(), snapshotId));
     }
-    RowsView view;
     if (parts.position() == null) {
       checkLag(table.name(), table, index);
-      view = RowsView.ofLatestRows(index);
-    } else {
-      view =
-          positions.isEmpty()
-              ? RowsView.ofTieredRows(index)
-              : AsOfPosition.createView(index, positions);
     }
+    Long cutId = parts.findCutId();
+    if (cutId != null || (parts.position() == null && index.getHead().cutLogId() != null)) {
+      return requireNonNull(
+          readHistory(reader -> loadCutView(reader, table, index, cutId, buckets)));
+    }
+    RowsView view =
+        positions.isEmpty()
+            ? RowsView.ofTieredRows(index)
+            : AsOfPosition.createView(index, positions);
     return createResponse(
-        index,
-        TableKind.CHANGELOG,
-        view.selectBuckets(buckets)
-            .createMetadata(table.withSchema(getSchema(table, index)), NAMESPACE, getNowMillis()));
+        index, TableKind.CHANGELOG, createViewMetadata(table, index, view, buckets));
+  }
+
+  private Object loadCutView(
+      HistoryReader reader,
+      TableInfo table,
+      RangeIndex index,
+      @Nullable Long cutId,
+      int[] buckets) {
+    CutPosition cut = CutPosition.resolve(reader, node.metadata().get().clusterId(), index, cutId);
+    if (cutId == null) {
+      cut.checkLag(
+          LagCheck.computeCutoffMicros(
+              node.config().get(Settings.TIERING_INTERVAL), node.clock().readTime().micros()));
+    }
+    ObjectNode metadata = createViewMetadata(table, cut.index(), cut.createView(), buckets);
+    metadata
+        .withObjectProperty("properties")
+        .put(CutPosition.ID_PROPERTY, Long.toString(cut.cutId()));
+    return createResponse(cut.index(), TableKind.CHANGELOG, metadata);
+  }
+
+  private ObjectNode createViewMetadata(
+      TableInfo table, RangeIndex index, RowsView view, int[] buckets) {
+    return view.selectBuckets(buckets)
+        .createMetadata(table.withSchema(getSchema(table, index)), NAMESPACE, getNowMillis());
   }
 
   private void checkLag(String name, TableInfo table, RangeIndex index) {
@@ -365,9 +358,11 @@ public final class IcebergCatalog implements HttpHandler {
     }
   }
 
-  private @Nullable RangeIndex readHistory(Function<HistoryReader, @Nullable RangeIndex> opener) {
+  private <T> @Nullable T readHistory(Function<HistoryReader, @Nullable T> opener) {
     try {
       return opener.apply(history.getReader());
+    } catch (CatalogException e) {
+      throw e;
     } catch (RuntimeException e) {
       throw CatalogException.newUnavailable("cannot read the blob store: " + e.getMessage());
     }

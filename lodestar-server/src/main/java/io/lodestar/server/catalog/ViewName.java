@@ -2,6 +2,7 @@ package io.lodestar.server.catalog;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of {@code TABLE[@tiered|@SNAPSHOT_ID|@TIME|@START..END][@bucket=B,...]}.
+ * The parts of {@code TABLE[@tiered|@cut=ID|@SNAPSHOT_ID|@TIME|@START..END][@bucket=B,...]}.
  *
  * @param position the text after the first {@code @}, unless that selects buckets
  */
@@ -18,6 +19,7 @@ record ViewName(String table, @Nullable String position, @Nullable String bucket
   static final String TIERED = "tiered";
   static final String SNAPSHOT_ID_SYNTAX = "[1-8]\\d{18}";
 
+  static final String CUT_PREFIX = "cut=";
   private static final Pattern SYNTAX =
       Pattern.compile("(\\w+)(?:@(?!bucket=)([^@]+))?(?:@bucket=([^@]*))?");
 
@@ -32,9 +34,26 @@ record ViewName(String table, @Nullable String position, @Nullable String bucket
     return position != null && position.matches(SNAPSHOT_ID_SYNTAX) ? Long.valueOf(position) : null;
   }
 
+  /** Returns the id of the published cut that the name selects, if any. */
+  @Nullable Long findCutId() {
+    if (position == null || !position.startsWith(CUT_PREFIX)) {
+      return null;
+    }
+    Long id = Longs.tryParse(position.substring(CUT_PREFIX.length()));
+    if (id == null || id < 0) {
+      throw CatalogException.newBadRequest(
+          "invalid position '%s'; expected the property %s of a view after '%s'"
+              .formatted(position, CutPosition.ID_PROPERTY, CUT_PREFIX));
+    }
+    return id;
+  }
+
   /** Returns no time for the rows of a commit, one for older rows, and two for versions. */
   List<String> listTimes() {
-    return position == null || position.equals(TIERED) || findSnapshotId() != null
+    return position == null
+            || position.equals(TIERED)
+            || findSnapshotId() != null
+            || findCutId() != null
         ? List.of()
         : Splitter.on("..").limit(2).splitToList(position);
   }

@@ -18,6 +18,7 @@ import io.lodestar.server.history.commit.TablePublisher;
 import io.lodestar.server.history.commit.TaskDispatcher;
 import io.lodestar.server.history.commit.TaskWorker;
 import io.lodestar.server.history.commit.TieringRpcs;
+import io.lodestar.server.history.cut.CutPublisher;
 import io.lodestar.server.history.maintenance.CollectionCycle;
 import io.lodestar.server.history.maintenance.TableMaintenance;
 import io.lodestar.server.history.restore.DropRetention;
@@ -57,6 +58,7 @@ final class HistoryLeader {
   private final DropRetention dropRetention;
   private final TableRestorer restorer;
   private final RestorePins pins;
+  private final CutPublisher cuts;
   private final SortedMap<Integer, TableWork> tables = new TreeMap<>();
   private EventLoop.Timer timer;
   private long tickCount;
@@ -67,12 +69,14 @@ final class HistoryLeader {
     handover = new ControllerHandover(context);
     purger = new TablePurger(context, dispatcher, uuid -> getPins().isPinned(uuid));
     dropRetention = new DropRetention(context, purger);
+    cuts = new CutPublisher(context, this::getPublisher);
     restorer =
         new TableRestorer(
             context,
             dispatcher,
             new TieringAwaiter(context, this::getPublisher),
             dropRetention,
+            cuts,
             this::getPublisher);
     pins = new RestorePins(context, purger, restorer, this::getStatus);
     timer = context.getLoop().schedule(0, this::tick);
@@ -131,6 +135,7 @@ final class HistoryLeader {
 
   List<HealthProblem> listProblems() {
     List<HealthProblem> problems = new ArrayList<>(pins.listProblems());
+    problems.addAll(cuts.listProblems());
     List<String> damagedTables =
         context.getController().getMetadata().listLiveTables().stream()
             .filter(table -> getWork(table).publisher().hasLostObjects())
@@ -144,6 +149,10 @@ final class HistoryLeader {
               damagedTables));
     }
     return problems;
+  }
+
+  CutPublisher getCuts() {
+    return cuts;
   }
 
   RestorePins getPins() {
@@ -165,6 +174,7 @@ final class HistoryLeader {
 
   void close() {
     context.close();
+    cuts.close();
     timer.cancel();
   }
 
@@ -185,6 +195,7 @@ final class HistoryLeader {
       }
     }
     dropRetention.poll(restorer::mayReadTable);
+    cuts.poll();
     pins.poll();
     purger.poll();
     dispatcher.poll();
@@ -207,6 +218,7 @@ final class HistoryLeader {
           work.maintenance().poll();
         }
         work.publisher().poll();
+        cuts.observeHead(work.publisher().findLastMarkedHead());
       }
     }
   }
@@ -222,7 +234,7 @@ final class HistoryLeader {
         table.id(),
         _ -> {
           var publisher = new TablePublisher(context, table);
-          var maintenance = new TableMaintenance(context, publisher, dispatcher);
+          var maintenance = new TableMaintenance(context, publisher, dispatcher, cuts);
           return new TableWork(
               publisher,
               maintenance,

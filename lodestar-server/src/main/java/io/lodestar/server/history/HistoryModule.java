@@ -9,6 +9,7 @@ import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
@@ -22,6 +23,7 @@ import io.lodestar.server.history.commit.LeaderSuccession;
 import io.lodestar.server.history.commit.TablePublisher;
 import io.lodestar.server.history.commit.TaskWorker;
 import io.lodestar.server.history.commit.TieringRpcs;
+import io.lodestar.server.history.cut.CutStatistics;
 import io.lodestar.server.history.repair.BaseRepairer;
 import io.lodestar.server.history.repair.ChangelogRepairer;
 import io.lodestar.server.history.repair.MetadataRepairer;
@@ -49,6 +51,10 @@ final class HistoryModule implements ControllerModule {
 
   void witnessGeneration(StoreGeneration written) {
     state.witnessGeneration(written);
+  }
+
+  CutStatistics getCutStatistics() {
+    return leader == null ? CutStatistics.EMPTY : leader.getCuts().getStatistics();
   }
 
   @Override
@@ -133,6 +139,8 @@ final class HistoryModule implements ControllerModule {
     context.registerLeaderRpc(
         HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
     context.registerLeaderRpc(
+        HistoryRpcs.PLAN_RESTORES, (request, _) -> getLeader().getRestorer().planRestores(request));
+    context.registerLeaderRpc(
         HistoryRpcs.LIST_RESTORES, (_, _) -> getLeader().getPins().listRestores());
     context.registerLeaderRpc(
         HistoryRpcs.LIST_RESTORABLE, (request, _) -> getLeader().listRestorable(request));
@@ -184,7 +192,12 @@ final class HistoryModule implements ControllerModule {
   @Override
   public Map<String, Consumer<String>> getTableOptions() {
     return Map.of(
-        Retention.OPTION, Retention::parse, TableInfo.RESTORED_OPTION, HistoryModule::checkUuid);
+        Retention.OPTION,
+        Retention::parse,
+        TableInfo.RESTORED_OPTION,
+        HistoryModule::checkUuid,
+        TableInfo.RESTORED_CUT_OPTION,
+        HistoryModule::checkInstant);
   }
 
   @Override
@@ -235,6 +248,14 @@ final class HistoryModule implements ControllerModule {
         text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"),
         "table option '%s' is '%s'; expected a UUID",
         TableInfo.RESTORED_OPTION,
+        text);
+  }
+
+  private static void checkInstant(String text) {
+    checkArgument(
+        Timestamps.parseArgument(text).toString().equals(text),
+        "table option '%s' is '%s'; expected a time such as 2026-03-01T12:00:00Z",
+        TableInfo.RESTORED_CUT_OPTION,
         text);
   }
 

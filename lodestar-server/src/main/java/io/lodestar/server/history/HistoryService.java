@@ -19,6 +19,7 @@ import io.lodestar.server.history.commit.MaintenanceTotals;
 import io.lodestar.server.history.commit.NodeHistory;
 import io.lodestar.server.history.commit.OverflowExecutor;
 import io.lodestar.server.history.commit.TaskWorker;
+import io.lodestar.server.history.cut.CutStatistics;
 import io.lodestar.server.history.repair.DamageReporter;
 import io.lodestar.server.history.store.GenerationVoter;
 import io.lodestar.server.history.store.StoreMonitor;
@@ -142,6 +143,11 @@ public final class HistoryService implements NodeHistory {
   @Override
   public HistoryReader getReader() {
     return reader;
+  }
+
+  /** Empty unless this node leads the controller. Call it on the control loop. */
+  public CutStatistics getCutStatistics() {
+    return module.getCutStatistics();
   }
 
   /** May be called on any thread. */

@@ -179,6 +179,10 @@ public final class Monitor {
     metrics.addShardMetrics(node.metadata().get());
     metrics.addMemoryMetrics(node.memory());
     metrics.addMaintenanceMetrics(current.history().getMaintenanceTotals());
+    metrics.addCutMetrics(
+        awaitResult(
+            CompletableFuture.supplyAsync(
+                current.history()::getCutStatistics, node.controlLoop())));
     metrics.addClockMetrics(node.clock());
     metrics.addGauge(
         "metadata_version",

@@ -17,6 +17,7 @@ import io.lodestar.server.bucket.transaction.TransactionMetrics;
 import io.lodestar.server.bucket.transaction.TransactionSummary;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.history.commit.MaintenanceTotals;
+import io.lodestar.server.history.cut.CutStatistics;
 import io.lodestar.server.monitoring.ShardSample.BucketSample;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -206,6 +207,16 @@ final class NodeMetrics {
         totals.compactedFileCount());
     addCounter("history_bases", "Bases written on this node.", totals.baseCount());
     addBlobRequests(totals.blobRequests());
+  }
+
+  void addCutMetrics(CutStatistics cuts) {
+    addGauge("cut_tables", "Tables whose cuts this node publishes.", cuts.tableCount());
+    addGauge(
+        "cut_blocked_tables", "Those of which the last cut has failed.", cuts.blockedTableCount());
+    addGauge(
+        "cut_age_seconds",
+        "The published cut has every write that is older than this.",
+        (double) cuts.maxAgeNanos() / 1e9);
   }
 
   private void addBlobRequests(List<RequestCount> counts) {

@@ -9,6 +9,7 @@ import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.history.commit.LeaderContext;
 import io.lodestar.server.history.commit.TablePublisher;
+import io.lodestar.server.history.cut.CutPublisher;
 import io.lodestar.server.history.repair.BaseRepairer;
 import java.util.List;
 import java.util.SortedMap;
@@ -23,11 +24,14 @@ final class ExpiryPreparer {
   private final LeaderContext context;
   private final TablePublisher publisher;
   private final BaseRepairer repairer;
+  private final CutPublisher cuts;
   private final Backoff backoff;
   private final SortedMap<Integer, Long> verifiedBases = new TreeMap<>();
   private boolean busy;
 
-  ExpiryPreparer(LeaderContext context, TablePublisher publisher, BaseRepairer repairer) {
+  ExpiryPreparer(
+      LeaderContext context, TablePublisher publisher, BaseRepairer repairer, CutPublisher cuts) {
+    this.cuts = cuts;
     this.context = context;
     this.publisher = publisher;
     this.repairer = repairer;
@@ -67,8 +71,11 @@ final class ExpiryPreparer {
 
   private CompletableFuture<Empty> verifyBases(
       Head head, Retention.Cutoff cutoff, List<Integer> buckets) {
+    // The newest published cut must stay readable.
+    long[] maxOffsets = cuts.getMaxExpiryOffsets(head);
     return context
-        .runBlocking(() -> ExpiryPolicy.selectBases(publisher.getStore(), head, cutoff, buckets))
+        .runBlocking(
+            () -> ExpiryPolicy.selectBases(publisher.getStore(), head, cutoff, buckets, maxOffsets))
         .thenCompose(
             endOffsets ->
                 repairer

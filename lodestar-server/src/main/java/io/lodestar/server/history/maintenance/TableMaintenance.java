@@ -13,6 +13,7 @@ import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.history.commit.LeaderContext;
 import io.lodestar.server.history.commit.TablePublisher;
 import io.lodestar.server.history.commit.TaskDispatcher;
+import io.lodestar.server.history.cut.CutPublisher;
 import io.lodestar.server.history.repair.BaseRepairer;
 import io.lodestar.server.history.repair.ChangelogRepairer;
 import io.lodestar.server.history.repair.LostObjectTracker;
@@ -54,7 +55,10 @@ public final class TableMaintenance {
   private boolean expiring;
 
   public TableMaintenance(
-      LeaderContext context, TablePublisher publisher, TaskDispatcher dispatcher) {
+      LeaderContext context,
+      TablePublisher publisher,
+      TaskDispatcher dispatcher,
+      CutPublisher cuts) {
     this.context = context;
     this.publisher = publisher;
     this.dispatcher = dispatcher;
@@ -66,7 +70,7 @@ public final class TableMaintenance {
     metadataRepairer = new MetadataRepairer(context, publisher, jobStamps, this::onRepairFailure);
     lostObjects = new LostObjectTracker(context, publisher, dispatcher, repairer, metadataRepairer);
     baseCopier = new BaseCopier(context, publisher, dispatcher, jobStamps);
-    expiry = new ExpiryPreparer(context, publisher, repairer);
+    expiry = new ExpiryPreparer(context, publisher, repairer, cuts);
     String suffix = " of table '" + publisher.getTable().name() + "'";
     long tickNanos = context.getService().getTickNanos();
     baseBackoff = new Backoff(context.getLoop(), "Writing bases" + suffix, tickNanos);

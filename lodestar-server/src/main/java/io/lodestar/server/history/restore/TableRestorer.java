@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.HistoryRpcs.RestoreStatus;
 import io.lodestar.core.history.HistoryRpcs.RestoreTable;
 import io.lodestar.core.metadata.TableInfo;
@@ -22,6 +23,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.history.commit.LeaderContext;
 import io.lodestar.server.history.commit.TablePublisher;
 import io.lodestar.server.history.commit.TaskDispatcher;
+import io.lodestar.server.history.cut.CutPublisher;
 import io.lodestar.server.history.repair.FinalMarkerRepairer;
 import io.lodestar.server.history.state.HistoryCommand;
 import io.lodestar.server.history.state.PendingRestore;
@@ -31,6 +33,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,7 @@ public final class TableRestorer {
   private final TaskDispatcher dispatcher;
   private final TieringAwaiter tiering;
   private final DropRetention drops;
+  private final RestoreCutChooser cutChooser;
   private final IntFunction<TablePublisher> publishers;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
   private final Map<UUID, RestoreRunner> runnersByRequestId = new HashMap<>();
@@ -65,9 +69,11 @@ public final class TableRestorer {
       TaskDispatcher dispatcher,
       TieringAwaiter tiering,
       DropRetention drops,
+      CutPublisher cuts,
       IntFunction<TablePublisher> publishers) {
     this.publishers = publishers;
     this.drops = drops;
+    cutChooser = new RestoreCutChooser(context, cuts);
     this.tiering = tiering;
     this.context = context;
     this.dispatcher = dispatcher;
@@ -100,6 +106,11 @@ public final class TableRestorer {
                 status.table() != null && isLoading(status.table().uuid())
                     ? new RestoreStatus(null, null)
                     : status);
+  }
+
+  /** Finds the cut at which several tables are restored. */
+  public CompletableFuture<HistoryRpcs.RestorePlan> planRestores(HistoryRpcs.PlanRestores request) {
+    return cutChooser.pollPlan(request, this::findLiveTable);
   }
 
   /**
@@ -262,7 +273,6 @@ public final class TableRestorer {
       RestoreTable request, CompletableFuture<RestorePoint> restorePoint) {
     var discard = new HistoryCommand.DiscardRestoreRequest(request.requestId());
     return restorePoint
-        .thenApply(point -> checkComplete(request, point))
         .thenCompose(
             point ->
                 recordRestore(
@@ -286,11 +296,16 @@ public final class TableRestorer {
                 ? CompletableFuture.completedFuture(Empty.INSTANCE)
                 : tiering.awaitTiered(liveSource, endOffsets);
     return tiered.thenCompose(
-        _ ->
-            findRestorePoint(
-                request,
-                source,
-                context.getLoop().getNanoTime() + TieringAwaiter.TIMEOUT.toNanos()));
+        _ -> {
+          Set<UUID> finalUuids = Set.copyOf(context.getState().getRetainedTables().keySet());
+          long deadlineNanos = context.getLoop().getNanoTime() + TieringAwaiter.TIMEOUT.toNanos();
+          return findRestorePoint(request, source, deadlineNanos)
+              .thenApply(point -> checkComplete(request, point))
+              .thenCompose(
+                  point ->
+                      cutChooser.moveToCut(
+                          request, point, finalUuids.contains(point.table().uuid())));
+        });
   }
 
   /**

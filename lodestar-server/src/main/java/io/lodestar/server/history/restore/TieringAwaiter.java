@@ -3,21 +3,17 @@ package io.lodestar.server.history.restore;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.history.commit.LeaderContext;
+import io.lodestar.server.history.commit.RoundRequests;
 import io.lodestar.server.history.commit.TablePublisher;
-import io.lodestar.server.history.commit.TieringRpcs;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -29,7 +25,6 @@ public final class TieringAwaiter {
   static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final LeaderContext context;
   private final IntFunction<TablePublisher> publishers;
@@ -67,7 +62,7 @@ public final class TieringAwaiter {
           "after %d minutes, the history of table '%s' still lacks %s"
               .formatted(TIMEOUT.toMinutes(), publisher.getTable().name(), missing.get()));
     }
-    requestRounds(publisher, endOffsets);
+    RoundRequests.requestRounds(context, publisher, endOffsets);
     return Futures.sleep(
             context.getLoop(),
             Math.min(context.getService().getTickNanos(), MAX_POLL_INTERVAL_NANOS))
@@ -87,23 +82,5 @@ public final class TieringAwaiter {
                 "offsets %d..%d of bucket %d"
                     .formatted(offsets[bucket], endOffsets[bucket] - 1, bucket))
         .findFirst();
-  }
-
-  /** A call that fails is repeated with the next poll. */
-  private void requestRounds(TablePublisher publisher, long[] endOffsets) {
-    ClusterMetadata metadata = context.getController().getMetadata();
-    TableInfo table = publisher.getTable();
-    SortedSet<Integer> nodeIds = new TreeSet<>();
-    for (int bucket = 0; bucket < endOffsets.length; bucket++) {
-      if (publisher.getState().getAcceptedOffset(bucket) < endOffsets[bucket]) {
-        nodeIds.addAll(requireNonNull(metadata.findPlacement(table.getGroupId(bucket))).replicas());
-      }
-    }
-    RpcClient rpc = context.getService().getNode().rpcClient();
-    var request = new TieringRpcs.StartRound(table.id());
-    for (int nodeId : nodeIds) {
-      rpc.call(
-          metadata.getNode(nodeId).address(), TieringRpcs.START_ROUND, request, CALL_TIMEOUT_NANOS);
-    }
   }
 }

@@ -2,6 +2,7 @@ package io.lodestar.server.history.state;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.units.Units;
 import io.lodestar.history.Retention;
 import io.lodestar.history.maintenance.RestorePoint;
@@ -55,6 +56,10 @@ public record PendingRestore(
         Retention.OPTION, (_, text) -> Units.isAmbiguousDuration(text) ? null : text);
     options.remove(PartialHeads.LINKED_OPTION);
     options.put(TableInfo.RESTORED_OPTION, point.table().uuid().toString());
+    Long cutTimestamp = point.cutTimestamp();
+    if (cutTimestamp != null) {
+      options.put(TableInfo.RESTORED_CUT_OPTION, Timestamps.toInstant(cutTimestamp).toString());
+    }
     return new AdminRpcs.CreateTable(
         uuid,
         name,

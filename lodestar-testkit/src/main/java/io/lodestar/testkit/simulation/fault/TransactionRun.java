@@ -58,6 +58,7 @@ final class TransactionRun {
   private final SplittableRandom random;
   private final Workload workload;
   private final TransactionLoad load;
+  private final PublishedCutRecorder publishedCuts;
   private boolean areFaultsStopped;
 
   private TransactionRun(SimulatedCluster cluster) {
@@ -73,6 +74,7 @@ final class TransactionRun {
             Duration.ofMillis(RandomRun.pick(random, 5, 20, 20, 60)));
     logger.info("Transactions: {}", shape);
     load = new TransactionLoad(cluster, shape);
+    publishedCuts = new PublishedCutRecorder(cluster);
   }
 
   static RandomRun.Summary run(long seed) {
@@ -119,6 +121,9 @@ final class TransactionRun {
       simulation.getNetwork().setFrameFilter(TransactionMessageFilter.createRandom(random.split()));
     }
     scheduleTransactionFault();
+    if (random.nextInt(4) == 0) {
+      publishedCuts.scheduleLiveRestore(Duration.ofMillis(random.nextInt(3000)));
+    }
     simulation.runFor(Duration.ofMillis(random.nextInt(3000, 10_000)));
     areFaultsStopped = true;
     simulation.getNetwork().setFrameFilter(SimulatedNetwork.FrameFilter.NONE);
@@ -128,9 +133,12 @@ final class TransactionRun {
     load.stop(/* killsClients= */ random.nextBoolean());
     load.awaitCalls();
     awaitResolution();
+    publishedCuts.awaitLiveRestore();
     load.submitFinalRequests();
     awaitResolution();
     load.readChanges();
+    publishedCuts.awaitFinalCut(load.getEvents());
+    load.getEvents().addAll(publishedCuts.listCuts());
     TransactionChecker.Findings findings = TransactionChecker.checkEvents(load.getEvents());
     checkViolations(findings.violations());
     checkConservation();
@@ -159,6 +167,7 @@ final class TransactionRun {
         "the transactions in doubt are resolved",
         () -> resolveDoubts() && findUnfinishedBucket().isEmpty());
     load.readChanges();
+    publishedCuts.awaitFinalCut(load.getEvents());
     List<TransactionEvent> events = new ArrayList<>();
     for (TransactionEvent event : load.getEvents()) {
       if (event instanceof TransactionAttempt attempt) {
@@ -293,23 +302,30 @@ final class TransactionRun {
             .map(StockChange.class::cast)
             .filter(change -> change.key().id() >= TransactionLoad.FIRST_BASKET_ID)
             .toList();
-    checkUnitCount(changes.stream(), "at the end");
+    checkUnitCount(changes, "at the end");
     for (TransactionEvent event : load.getEvents()) {
       if (event instanceof StockCut cut && cut.endOffsets().size() > 1) {
-        checkUnitCount(changes.stream().filter(change -> isInCut(change, cut)), "at " + cut);
+        List<StockChange> included =
+            changes.stream().filter(change -> isInCut(change, cut)).toList();
+        // A published cut can precede the transaction that adds the units.
+        if (!included.isEmpty() || cut.startNanos() != PublishedCutRecorder.NO_START_NANOS) {
+          checkUnitCount(included, "at " + cut);
+        }
       }
     }
   }
 
-  private static boolean isInCut(StockChange change, StockCut cut) {
+  static boolean isInCut(StockChange change, StockCut cut) {
     return change.offset()
         < requireNonNull(cut.endOffsets().get(change.key().tableIndex()))
             .getOrDefault(change.bucket(), 0L);
   }
 
-  private static void checkUnitCount(Stream<StockChange> changes, String position) {
+  private static void checkUnitCount(List<StockChange> changes, String position) {
     long unitCount =
-        changes.mapToLong(change -> getStock(change.after()) - getStock(change.before())).sum();
+        changes.stream()
+            .mapToLong(change -> getStock(change.after()) - getStock(change.before()))
+            .sum();
     long expectedCount = TransactionLoad.SKU_COUNT * TransactionLoad.UNITS_PER_SKU;
     if (unitCount != expectedCount) {
       throw new AssertionError(

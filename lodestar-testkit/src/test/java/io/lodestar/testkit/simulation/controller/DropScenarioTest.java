@@ -330,7 +330,17 @@ class DropScenarioTest {
     admin.await(api.dropTableAsync(NAME));
     var request =
         new HistoryRpcs.RestoreTable(
-            new UUID(7, 0), NAME, NAME, Long.MAX_VALUE, 0, Long.MAX_VALUE, false, false, null);
+            new UUID(7, 0),
+            NAME,
+            NAME,
+            Long.MAX_VALUE,
+            0,
+            Long.MAX_VALUE,
+            false,
+            false,
+            null,
+            false,
+            null);
     assertThat(admin.call(HistoryRpcs.RESTORE_TABLE, request).table()).isNull();
 
     TableInfo expected =

@@ -1,0 +1,47 @@
+# History publishes cuts
+
+**Problem.** Each node tiers its buckets at its own time, so history ended in the middle of transactions. The first test restored an inventory and its orders from a copy of the store, and found 48 units too many.
+Spark and Python had the same fault. Tables without transactions had to pay nothing, and a blocked cut could not delay tiering.
+
+## Where a cut is stored
+
+Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Tiering ends its files at cuts | One transaction in doubt would stop tiering, and fill the WAL. |
+| In each table's head | It gets fencing, backups and repair for free. But publication is not atomic across tables, an idle table needs a commit of 20 requests for each cut of its group, and a head cannot hold the old cuts that `--as-of` needs. |
+| In the controller's state | A restore without the cluster could not read it. |
+| One object for each group | Groups merge, so a table would need an index of its groups, and thousands of groups need thousands of uploads. |
+| **One object for the cluster, with the newest position of each group** | Two uploads per tick at most. A cut is true whoever writes it, so it needs neither Raft nor a fence. |
+
+It is under `tables/CLUSTER_ID/`, because the runbook's backup and the S3 policies of earlier releases cover only `tables/` and `names/`.
+
+## Which tables are cut together
+
+One cut of all tables with transactions is simpler, but a scratch table with one replica on a dead node would block the checkout's history. And it would still have to ask every other table whether it has just had its first transaction.
+
+So a bucket remembers the tables of its coordinators and participants, and reports them with its offset. A cut is complete if those are all among its tables; otherwise the group grows and the request is repeated.
+Carrying the links through tiering was rejected: they would arrive up to a round late, so a group that gains a table in each round would never get a cut.
+
+Tiering carries only each bucket's offset at its first prepare. That tells the controller and the readers which tables need cuts, in the same commit as their first transaction. It is also a cut itself, which serves until the first one is published.
+
+## Hard cases
+
+| Case | Answer |
+|---|---|
+| A blob outage, or slow tiering | Cuts wait in the leader's memory, 24 per group at even distances, and each is published once tiered. A new leader takes new ones. |
+| A declared loss reuses offsets | A cut is published only if the head's epochs have the same changes below its offsets. |
+| Retention | It stops at the newest published cut. Compaction keeps offsets, and a read below the newest base starts from an older one. |
+| A drop | The table has no position until every group has been cut after its removal, and then its end. Its links are gone with its buckets, so any group could share its last transactions. The ids of dropped tables stay in the object. |
+| A renaming or a schema change | Cuts have ids and offsets only. |
+| A backup has cuts that are newer than its markers, and each marker is from another time | A restore takes the newest cut that the heads of the whole group reach, so separate restores agree. |
+| A backup lacks the cuts, or they were blocked for long | Falling back silently would restore an empty table. A restore refuses to lose more than five minutes. |
+| `--as-of` | Comparing offsets with that time's would let an idle table choose a later cut than its partner. The group has one time bound instead, which is its last change if it is idle. |
+
+## Spark
+
+Spark analyzes each DataFrame when it is created, so a rule of the analyzer sees the two sides of a join at different times. The jar now leaves `NAME` unexpanded until the optimizer.
+A plan normalization rule sees the whole query at once, but runs before the lookup of cached plans, and `cache()` would have missed after every commit. The optimizer treats subqueries separately, so the query's `QueryPlanningTracker` is the key of its cut.
+
+This also replaced the older way in which a DataFrame followed new commits, which replayed them on the bases of its creation and failed once those were collected.
