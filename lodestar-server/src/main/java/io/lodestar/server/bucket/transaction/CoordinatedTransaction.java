@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.protocol.TransactionPart;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.server.bucket.request.Responder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -111,6 +113,16 @@ final class CoordinatedTransaction {
         || phase == Phase.AWAITING_BUCKET
         || phase == Phase.PROBING
         || phase == Phase.PREPARING;
+  }
+
+  long[] listLostGroupIds() {
+    LongList lostGroupIds = new LongArrayList(0);
+    for (int part = 0; part < offsets.length; part++) {
+      if (offsets[part] == TransactionMessage.Resolved.LOST) {
+        lostGroupIds.add(groupIds[part]);
+      }
+    }
+    return lostGroupIds.toLongArray();
   }
 
   /** Returns the part of {@code groupId} if its answer is awaited, and otherwise -1. */

@@ -30,6 +30,7 @@ final class Participation {
   boolean isPrefetched;
   boolean isInDoubt;
   List<ReservationTable.Intent> intents = List.of();
+  long sequence;
   long prepareIndex;
   long cutNumber;
   long offset;
@@ -46,14 +47,21 @@ final class Participation {
     nextQueryNanos = startNanos;
   }
 
-  static Participation ofResolution(AttemptId attempt, ResolvedPart part, long nowNanos) {
-    var resolved =
-        new Participation(attempt, new Seniority(0, 0), Phase.RESOLVED, NO_WRITE, nowNanos);
-    resolved.cutNumber = part.cutNumber();
-    resolved.offset = part.offset();
-    resolved.prepareIndex = part.prepareIndex();
-    resolved.voteDigest = part.voteDigest();
-    return resolved;
+  /** Continues the part of an earlier leader. */
+  static Participation ofLoggedPart(LoggedPart part, long startNanos) {
+    var participation =
+        new Participation(
+            part.attempt,
+            new Seniority(0, 0),
+            part.write == null ? Phase.RESOLVED : Phase.PREPARED,
+            part.write == null ? NO_WRITE : part.write,
+            startNanos);
+    participation.sequence = part.sequence;
+    participation.prepareIndex = part.prepareIndex;
+    participation.cutNumber = part.cutNumber;
+    participation.offset = part.offset;
+    participation.voteDigest = part.voteDigest;
+    return participation;
   }
 
   boolean holdsRows() {

@@ -47,8 +47,22 @@ final class ReservationTable implements ChangeGate {
   /** Bounds the changes of a resolution, whose rows may have grown since the prepare. */
   private static final int MAX_SHARED_ROW_BYTES = 32 << 10;
 
-  /** What a part needs of one row. {@code increment} is null for an exclusive lock. */
-  record Intent(RowKey key, @Nullable SharedIncrement increment) {}
+  /** What a part needs of one row. */
+  static final class Intent {
+    final RowKey key;
+
+    /** The part, if it has one operation, until another holder makes its increment matter. */
+    private byte @Nullable [] undecodedWrite;
+
+    /** Null for an exclusive lock. See {@link #getIncrement}. */
+    private @Nullable SharedIncrement increment;
+
+    private @Nullable ReservedRow row;
+
+    private Intent(RowKey key) {
+      this.key = key;
+    }
+  }
 
   private record Claim(Claimant claimant, @Nullable SharedIncrement increment) {}
 
@@ -68,13 +82,13 @@ final class ReservationTable implements ChangeGate {
   private static final class ReservedRow {
     final RowKey key;
 
-    /** The only pending increment, until a second one needs {@link #increments}. */
-    private @Nullable SharedIncrement soleIncrement;
+    /** The only holder, which {@link #findRow} has not yet moved to the counts below. */
+    @Nullable Intent soleHolder;
 
     private @Nullable Multiset<SharedIncrement> increments;
 
     /** Oldest first. */
-    final List<Claim> claims = new ArrayList<>(0);
+    List<Claim> claims = List.of();
 
     /** The sessions and idempotency keys whose writes wait for a release. */
     @Nullable LongSet waitingOwnerIds;
@@ -87,35 +101,32 @@ final class ReservationTable implements ChangeGate {
     }
 
     boolean isHeld() {
-      return lockCount > 0
-          || soleIncrement != null
-          || (increments != null && !increments.isEmpty());
+      return soleHolder != null || lockCount > 0 || (increments != null && !increments.isEmpty());
     }
 
     Multiset<SharedIncrement> getIncrements() {
       if (increments == null) {
         increments = LinkedHashMultiset.create();
-        if (soleIncrement != null) {
-          increments.add(soleIncrement);
-          soleIncrement = null;
-        }
       }
       return increments;
     }
 
-    void addIncrement(SharedIncrement increment) {
-      if (increments == null && soleIncrement == null) {
-        soleIncrement = increment;
+    void addHolder(@Nullable SharedIncrement increment) {
+      if (increment == null) {
+        lockCount++;
       } else {
         getIncrements().add(increment);
       }
     }
 
-    void removeIncrement(SharedIncrement increment) {
-      checkState(
-          soleIncrement != null || getIncrements().remove(increment),
-          "the increment is not reserved");
-      soleIncrement = null;
+    void removeHolder(Intent intent) {
+      if (soleHolder != null) {
+        soleHolder = null;
+      } else if (intent.increment == null) {
+        lockCount--;
+      } else {
+        checkState(getIncrements().remove(intent.increment), "the increment is not reserved");
+      }
     }
   }
 
@@ -149,17 +160,13 @@ final class ReservationTable implements ChangeGate {
 
   /** Returns one intent for each row of a valid part. */
   List<Intent> listIntents(byte[] write) {
-    Map<RowKey, Intent> intents = new LinkedHashMap<>(2);
-    for (operation.wrap(write, 0, write.length); operation.next(); ) {
-      Intent intent =
-          intents.computeIfAbsent(copyKey(), key -> new Intent(key, new SharedIncrement()));
-      SharedIncrement increment = intent.increment();
-      if (increment != null && !increment.tryAddOperation(scope.getSchema(), operation)) {
-        intents.put(intent.key(), new Intent(intent.key(), null));
-      }
+    if (operation.wrap(write, 0, write.length) == 1 && operation.next()) {
+      var intent = new Intent(copyKey());
+      intent.undecodedWrite = write;
+      operation.releaseInput();
+      return List.of(intent);
     }
-    operation.releaseInput();
-    return List.copyOf(intents.values());
+    return decodeIntents(write);
   }
 
   /** Returns whether a part's failure on the current rows holds whatever the pending outcomes. */
@@ -170,15 +177,15 @@ final class ReservationTable implements ChangeGate {
     }
     RowKey key = copyKey();
     operation.releaseInput();
-    ReservedRow row = rows.get(key);
+    ReservedRow row = findRow(key);
     if (row == null || !row.isHeld()) {
       return true;
     }
     SharedIncrement increment =
         intents.stream()
-            .filter(intent -> intent.key().equals(key))
+            .filter(intent -> intent.key.equals(key))
             .findAny()
-            .map(Intent::increment)
+            .map(this::getIncrement)
             .orElse(null);
     return failure.status() == WriteStatus.CONDITION_FAILED
         && increment != null
@@ -196,29 +203,29 @@ final class ReservationTable implements ChangeGate {
     renewClaims(seniority, nowNanos);
     int rank = NO_CONFLICT;
     for (Intent intent : intents) {
-      ReservedRow row = rows.get(intent.key());
-      if (row == null || isCompatible(row, intent.increment(), seniority)) {
+      ReservedRow row = findRow(intent.key);
+      if (row == null || isCompatible(row, getIncrement(intent), seniority)) {
         continue;
       }
       if (row.isHeld() && nowNanos - row.progressNanos > STALL_NANOS) {
         removeClaims(seniority.ownerId());
         return TransactionMessage.Conflict.STALLED;
       }
-      rank = Math.max(rank, addClaim(row, intent.increment(), seniority, nowNanos));
+      rank = Math.max(rank, addClaim(row, getIncrement(intent), seniority, nowNanos));
     }
     return rank;
   }
 
   void reserveRows(List<Intent> intents, long ownerId, long nowNanos) {
     for (Intent intent : intents) {
-      ReservedRow row = rows.computeIfAbsent(intent.key(), ReservedRow::new);
-      if (!row.isHeld()) {
-        row.progressNanos = nowNanos;
-      }
-      if (intent.increment() == null) {
-        row.lockCount++;
+      ReservedRow row = rows.computeIfAbsent(intent.key, ReservedRow::new);
+      intent.row = row;
+      if (row.isHeld()) {
+        countSoleHolder(row);
+        row.addHolder(getIncrement(intent));
       } else {
-        row.addIncrement(intent.increment());
+        row.progressNanos = nowNanos;
+        row.soleHolder = intent;
       }
     }
     Claimant claimant = claimants.get(ownerId);
@@ -235,12 +242,8 @@ final class ReservationTable implements ChangeGate {
       claimant.expiryNanos = nowNanos + CLAIM_TIMEOUT_NANOS;
     }
     for (Intent intent : intents) {
-      ReservedRow row = requireNonNull(rows.get(intent.key()));
-      if (intent.increment() == null) {
-        row.lockCount--;
-      } else {
-        row.removeIncrement(intent.increment());
-      }
+      ReservedRow row = requireNonNull(intent.row);
+      row.removeHolder(intent);
       row.progressNanos = nowNanos;
       if (row.waitingOwnerIds != null) {
         row.waitingOwnerIds.forEach((long id) -> scope.leader().resumeWrites(id));
@@ -252,7 +255,7 @@ final class ReservationTable implements ChangeGate {
 
   @Override
   public boolean admitChange(byte[] key, int keyOffset, int keyLength) {
-    ReservedRow row = rows.isEmpty() ? null : rows.get(RowKey.copyOf(key, keyOffset, keyLength));
+    ReservedRow row = rows.isEmpty() ? null : findRow(RowKey.copyOf(key, keyOffset, keyLength));
     if (row == null
         || !row.isHeld()
         || (row.lockCount == 0 && isSafe(row.key, row.getIncrements()))) {
@@ -293,6 +296,49 @@ final class ReservationTable implements ChangeGate {
       if (claimant.prepareCount == 0 && nowNanos - claimant.expiryNanos >= 0) {
         removeClaims(claimant.seniority.ownerId());
       }
+    }
+  }
+
+  private List<Intent> decodeIntents(byte[] write) {
+    Map<RowKey, Intent> intents = new LinkedHashMap<>(2);
+    for (operation.wrap(write, 0, write.length); operation.next(); ) {
+      RowKey key = copyKey();
+      Intent intent = intents.get(key);
+      if (intent == null) {
+        intent = new Intent(key);
+        intent.increment = new SharedIncrement();
+        intents.put(key, intent);
+      }
+      if (intent.increment != null
+          && !intent.increment.tryAddOperation(scope.getSchema(), operation)) {
+        intent.increment = null;
+      }
+    }
+    operation.releaseInput();
+    return List.copyOf(intents.values());
+  }
+
+  private @Nullable SharedIncrement getIncrement(Intent intent) {
+    if (intent.undecodedWrite != null) {
+      intent.increment = decodeIntents(intent.undecodedWrite).getFirst().increment;
+      intent.undecodedWrite = null;
+    }
+    return intent.increment;
+  }
+
+  /** Returns the row with all of its holders in its lock count and its increments. */
+  private @Nullable ReservedRow findRow(RowKey key) {
+    ReservedRow row = rows.get(key);
+    if (row != null) {
+      countSoleHolder(row);
+    }
+    return row;
+  }
+
+  private void countSoleHolder(ReservedRow row) {
+    if (row.soleHolder != null) {
+      row.addHolder(getIncrement(row.soleHolder));
+      row.soleHolder = null;
     }
   }
 
@@ -363,6 +409,7 @@ final class ReservationTable implements ChangeGate {
     claimant.expiryNanos = nowNanos + CLAIM_TIMEOUT_NANOS;
     if (!claimant.rows.contains(row)) {
       claimant.rows.add(row);
+      row.claims = row.claims.isEmpty() ? new ArrayList<>(1) : row.claims;
       row.claims.add(rank, new Claim(claimant, increment));
       if (row.claims.size() > MAX_CLAIMS_PER_ROW) {
         row.claims.removeLast().claimant().rows.remove(row);

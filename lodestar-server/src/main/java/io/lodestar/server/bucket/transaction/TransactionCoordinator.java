@@ -38,7 +38,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -499,11 +498,7 @@ final class TransactionCoordinator {
     }
     transaction.phase = Phase.ENDING;
     limiter.finish(transaction);
-    long[] lostGroupIds =
-        IntStream.range(0, transaction.offsets.length)
-            .filter(index -> transaction.offsets[index] == Resolved.LOST)
-            .mapToLong(index -> transaction.groupIds[index])
-            .toArray();
+    long[] lostGroupIds = transaction.listLostGroupIds();
     // Every later leader would collect the same offsets, so the client need not wait for the log.
     Request request = transaction.request;
     if (request != null && lostGroupIds.length == 0) {

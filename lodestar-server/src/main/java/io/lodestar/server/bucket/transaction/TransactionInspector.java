@@ -161,7 +161,7 @@ public final class TransactionInspector {
     var row = new RowReader(schema);
     List<List<@Nullable Object>> keys = new ArrayList<>();
     for (ReservationTable.Intent intent : part.intents) {
-      row.wrapKey(intent.key().bytes(), 0, intent.key().bytes().length);
+      row.wrapKey(intent.key.bytes(), 0, intent.key.bytes().length);
       keys.add(
           IntStream.range(0, schema.getKeyColumnCount())
               .<@Nullable Object>mapToObj(slot -> row.getObject(schema.getKeyColumn(slot)))

@@ -1,7 +1,5 @@
 package io.lodestar.server.bucket.transaction;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.protocol.EncodedTransaction;
@@ -22,10 +20,12 @@ import io.lodestar.server.bucket.transaction.TransactionMessage.Release;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Resolved;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Veto;
 import io.lodestar.server.bucket.transaction.TransactionMessage.Vote;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -62,17 +62,22 @@ final class TransactionParticipant {
   private final CutRecorder cuts;
   private final Evaluator.Target checkTarget;
   private final Evaluator.Target resolutionTarget;
-  private final Map<AttemptId, Participation> participations = new LinkedHashMap<>();
+  private final Map<AttemptId, Participation> participations = new HashMap<>();
   private final ArrayDeque<Participation> prepareQueue = new ArrayDeque<>();
   private final ArrayDeque<Participation> commitQueue = new ArrayDeque<>();
 
   /** The commits that wait for prepares of a lower cut. */
   private final List<Participation> deferredCommits = new ArrayList<>(0);
 
-  /** They ride on the next entry, before any change that their rows' release allows. */
-  private final List<AttemptId> unloggedReleases = new ArrayList<>();
+  /**
+   * By sequence. They ride on the next entry, before any change that their rows' release allows.
+   */
+  private final LongList unloggedReleases = new LongArrayList();
 
-  private List<Runnable> entryTasks = new ArrayList<>();
+  /** Those whose prepare or resolution is in the entry that is being filled. */
+  private final List<Participation> entryParts = new ArrayList<>();
+
+  private long nextSequence;
   private long nextSweepNanos;
   private long preparedBytes;
   private int entryPartCount;
@@ -87,13 +92,8 @@ final class TransactionParticipant {
     resolutionTarget = new Evaluator.Target(scope.overlay(), scope.rows(), scope.entry());
     long nowNanos = scope.getNanoTime();
     nextSweepNanos = nowNanos;
-    scope.table().getPrepares().forEach((attempt, part) -> adoptPrepare(attempt, part, nowNanos));
-    scope
-        .table()
-        .getResolutions()
-        .forEach(
-            (attempt, part) ->
-                participations.put(attempt, Participation.ofResolution(attempt, part, nowNanos)));
+    nextSequence = scope.table().getNextSequence();
+    scope.table().listParts().forEach(part -> adoptPart(part, nowNanos));
   }
 
   CutRecorder getCuts() {
@@ -190,9 +190,8 @@ final class TransactionParticipant {
    * Adds records and changes to the leader's entry, and returns whether that cut the work short.
    */
   boolean fillEntry() {
-    for (AttemptId attempt : unloggedReleases) {
-      TransactionTable.logRelease(scope.entry().getRecords(), attempt);
-    }
+    unloggedReleases.forEach(
+        (long sequence) -> TransactionTable.logRelease(scope.entry().getRecords(), sequence));
     unloggedReleases.clear();
     entryPartCount = 0;
     long nowNanos = scope.getNanoTime();
@@ -201,10 +200,10 @@ final class TransactionParticipant {
     } while (commitQueue.isEmpty() && resumeDeferredCommits(nowNanos));
     drainQueue(prepareQueue, participation -> preparePart(participation, nowNanos));
     cuts.answerRequests(nowNanos);
-    if (!entryTasks.isEmpty()) {
-      List<Runnable> tasks = entryTasks;
-      entryTasks = new ArrayList<>();
-      scope.leader().runAfterEntry(() -> tasks.forEach(Runnable::run));
+    if (!entryParts.isEmpty()) {
+      List<Participation> parts = new ArrayList<>(entryParts);
+      entryParts.clear();
+      scope.leader().runAfterEntry(() -> reportLoggedParts(parts));
     }
     return hasQueuedParts() && isEntryFull();
   }
@@ -248,20 +247,14 @@ final class TransactionParticipant {
         .anyMatch(node -> node.state() == NodeState.LOST);
   }
 
-  private void adoptPrepare(AttemptId attempt, PreparedPart part, long nowNanos) {
-    long ageMicros = Math.max(0, scope.context().readTimeMicros() - part.timestampMicros());
+  private void adoptPart(LoggedPart part, long nowNanos) {
+    long ageMicros = Math.max(0, scope.context().readTimeMicros() - part.prepareMicros);
     var participation =
-        new Participation(
-            attempt,
-            new Seniority(0, 0),
-            Phase.PREPARED,
-            part.write(),
-            nowNanos - TimeUnit.MICROSECONDS.toNanos(ageMicros));
-    participation.nextQueryNanos = nowNanos;
-    participation.prepareIndex = part.logIndex();
-    participation.cutNumber = part.cutNumber();
-    participations.put(attempt, participation);
-    holdRows(participation, reservations.listIntents(part.write()), nowNanos);
+        Participation.ofLoggedPart(part, nowNanos - TimeUnit.MICROSECONDS.toNanos(ageMicros));
+    participations.put(part.attempt, participation);
+    if (participation.holdsRows()) {
+      holdRows(participation, reservations.listIntents(participation.write), nowNanos);
+    }
   }
 
   private void handlePrepare(Prepare prepare, @Nullable Participation existing, boolean canWrite) {
@@ -346,7 +339,7 @@ final class TransactionParticipant {
       releaseRows(participation, scope.getNanoTime());
     }
     if (participation.phase != Phase.QUEUED) {
-      unloggedReleases.add(participation.attempt);
+      unloggedReleases.add(participation.sequence);
     }
     endParticipation(participation);
   }
@@ -425,7 +418,7 @@ final class TransactionParticipant {
               verdict.operationIndex(),
               verdict.error());
       // The entry proves that the rows were current and committed.
-      entryTasks.add(() -> send(veto));
+      scope.leader().runAfterEntry(() -> send(veto));
       return true;
     }
     int rank = reservations.claimConflictingRows(intents, participation.seniority, nowNanos);
@@ -444,6 +437,7 @@ final class TransactionParticipant {
   private void logPrepare(
       Participation participation, List<ReservationTable.Intent> intents, long nowNanos) {
     participation.phase = Phase.PREPARING;
+    participation.sequence = nextSequence++;
     participation.cutNumber = cuts.getCutNumber();
     holdRows(participation, intents, nowNanos);
     TransactionTable.logPrepare(
@@ -451,16 +445,24 @@ final class TransactionParticipant {
         participation.attempt,
         participation.cutNumber,
         participation.write);
-    entryTasks.add(
-        () -> {
-          if (participation.phase == Phase.PREPARING) {
-            participation.phase = Phase.PREPARED;
-            participation.prepareIndex =
-                requireNonNull(scope.table().getPrepares().get(participation.attempt)).logIndex();
-            participation.nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
-            sendVote(participation);
-          }
-        });
+    entryParts.add(participation);
+  }
+
+  /** Follows the entry with the prepare or the resolution of each of {@code parts}. */
+  private void reportLoggedParts(List<Participation> parts) {
+    long nowNanos = scope.getNanoTime();
+    for (Participation participation : parts) {
+      if (participation.phase == Phase.PREPARING) {
+        participation.phase = Phase.PREPARED;
+        participation.prepareIndex = scope.table().getLastPrepareIndex();
+        participation.nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
+        sendVote(participation);
+      } else if (participation.phase == Phase.RESOLVING) {
+        participation.phase = Phase.RESOLVED;
+        participation.nextQueryNanos = nowNanos + SLOW_QUERY_INTERVAL_NANOS;
+        sendResolved(participation);
+      }
+    }
   }
 
   private boolean resolvePart(Participation participation, long nowNanos) {
@@ -477,18 +479,11 @@ final class TransactionParticipant {
     participation.phase = Phase.RESOLVING;
     TransactionTable.logResolution(
         scope.entry().getRecords(),
-        participation.attempt,
-        new ResolvedPart(
-            participation.cutNumber,
-            participation.offset,
-            participation.prepareIndex,
-            participation.voteDigest));
-    entryTasks.add(
-        () -> {
-          participation.phase = Phase.RESOLVED;
-          participation.nextQueryNanos = nowNanos + SLOW_QUERY_INTERVAL_NANOS;
-          sendResolved(participation);
-        });
+        participation.sequence,
+        participation.cutNumber,
+        participation.offset,
+        participation.voteDigest);
+    entryParts.add(participation);
     return true;
   }
 

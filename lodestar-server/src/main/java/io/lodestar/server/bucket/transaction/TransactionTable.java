@@ -13,7 +13,11 @@ import io.lodestar.server.bucket.log.EpochStart;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +34,19 @@ import java.util.stream.Stream;
 public final class TransactionTable implements BucketStateModule {
   private static final int MAX_INCOMPLETE_COUNT = 10_000;
 
-  private final Map<AttemptId, PreparedPart> prepares = new LinkedHashMap<>();
-  private final Map<AttemptId, ResolvedPart> resolutions = new LinkedHashMap<>();
+  /** {@link #parts} never shrinks below this, so that its usual sizes need no rehashing. */
+  private static final int MIN_PART_CAPACITY = 64;
+
+  /** By sequence. A bucket without transactions has no map of its own. */
+  private Long2ObjectMap<LoggedPart> parts = Long2ObjectMaps.emptyMap();
+
   private final Map<AttemptId, CommitDecision> decisions = new LinkedHashMap<>();
 
   /** For the operator: the buckets that may lack their part of a transaction. 0 is this bucket. */
   private final Map<AttemptId, long[]> incompleteAttempts = new LinkedHashMap<>();
 
+  private long nextSequence;
+  private long lastPrepareIndex;
   private long cutNumber;
 
   /** The greatest cut number of a resolution. The current rows belong to no lower cut. */
@@ -73,7 +83,7 @@ public final class TransactionTable implements BucketStateModule {
 
   /** Returns whether a new leader has transactions to continue. */
   public boolean hasUnfinishedAttempts() {
-    return !prepares.isEmpty() || !resolutions.isEmpty() || !decisions.isEmpty();
+    return !parts.isEmpty() || !decisions.isEmpty();
   }
 
   public boolean hasIncompleteAttempts() {
@@ -87,7 +97,8 @@ public final class TransactionTable implements BucketStateModule {
    */
   public List<AttemptId> listAttempts(Set<Long> groupIds, boolean isOwnGroupListed) {
     return Stream.concat(
-            Stream.concat(prepares.keySet().stream(), resolutions.keySet().stream())
+            listParts().stream()
+                .map(part -> part.attempt)
                 .filter(attempt -> isOwnGroupListed || groupIds.contains(attempt.groupId())),
             decisions.entrySet().stream()
                 .filter(
@@ -98,12 +109,18 @@ public final class TransactionTable implements BucketStateModule {
         .toList();
   }
 
-  Map<AttemptId, PreparedPart> getPrepares() {
-    return prepares;
+  /** Returns them in the order of their prepares. */
+  List<LoggedPart> listParts() {
+    return parts.values().stream().sorted(Comparator.comparingLong(part -> part.sequence)).toList();
   }
 
-  Map<AttemptId, ResolvedPart> getResolutions() {
-    return resolutions;
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the index of the last applied entry that has a prepare. */
+  long getLastPrepareIndex() {
+    return lastPrepareIndex;
   }
 
   Map<AttemptId, CommitDecision> getDecisions() {
@@ -133,17 +150,19 @@ public final class TransactionTable implements BucketStateModule {
 
   static void logPrepare(ByteWriter records, AttemptId attempt, long cutNumber, byte[] write) {
     startRecord(records, Entries.PREPARE, attempt);
-    records.writeVarLong(cutNumber);
-    records.writeSizedBytes(write);
+    LoggedPart.writePrepare(records, cutNumber, write);
   }
 
-  static void logResolution(ByteWriter records, AttemptId attempt, ResolvedPart part) {
-    startRecord(records, Entries.RESOLUTION, attempt);
-    part.write(records);
+  static void logResolution(
+      ByteWriter records, long sequence, long cutNumber, long offset, long voteDigest) {
+    records.writeByte(Entries.RESOLUTION);
+    records.writeVarLong(sequence);
+    LoggedPart.writeResolution(records, cutNumber, offset, voteDigest);
   }
 
-  static void logRelease(ByteWriter records, AttemptId attempt) {
-    startRecord(records, Entries.RELEASE, attempt);
+  static void logRelease(ByteWriter records, long sequence) {
+    records.writeByte(Entries.RELEASE);
+    records.writeVarLong(sequence);
   }
 
   static void logDecision(ByteWriter records, AttemptId attempt, CommitDecision decision) {
@@ -180,28 +199,19 @@ public final class TransactionTable implements BucketStateModule {
 
   @Override
   public void applyRecord(int kind, ByteReader input, AppliedEntry entry) {
-    if (kind == Entries.CUT_NUMBER) {
-      cutNumber = Math.max(cutNumber, input.readVarLong());
-      return;
-    }
-    AttemptId attempt = AttemptId.read(input);
     switch (kind) {
-      case Entries.PREPARE -> applyPrepare(attempt, input, entry);
-      case Entries.RESOLUTION -> {
-        checkState(prepares.remove(attempt) != null, "attempt %s is not prepared", attempt);
-        ResolvedPart part = ResolvedPart.read(input);
-        resolvedCutNumber = Math.max(resolvedCutNumber, part.cutNumber());
-        cutNumber = Math.max(cutNumber, resolvedCutNumber);
-        resolutions.put(attempt, part);
-      }
+      case Entries.CUT_NUMBER -> cutNumber = Math.max(cutNumber, input.readVarLong());
+      case Entries.PREPARE -> applyPrepare(input, entry);
+      case Entries.RESOLUTION -> applyResolution(input);
       case Entries.RELEASE -> {
-        PreparedPart part = resolutions.remove(attempt) == null ? prepares.remove(attempt) : null;
+        LoggedPart part = parts.remove(input.readVarLong());
         // The coordinator may have completed with a resolution that was lost here.
-        if (part != null && part.logIndex() < lossIndex) {
-          addIncompleteAttempt(attempt, new long[] {0});
+        if (lossIndex > 0 && part != null && part.write != null && part.prepareIndex < lossIndex) {
+          addIncompleteAttempt(part.attempt, new long[] {0});
         }
       }
       case Entries.DECISION -> {
+        AttemptId attempt = AttemptId.read(input);
         CommitDecision decision = CommitDecision.read(input);
         decisions.put(attempt, decision);
         for (long groupId : decision.groupIds()) {
@@ -209,13 +219,14 @@ public final class TransactionTable implements BucketStateModule {
         }
       }
       case Entries.COMPLETION -> {
+        AttemptId attempt = AttemptId.read(input);
         checkState(decisions.remove(attempt) != null, "attempt %s has no decision", attempt);
         long[] lostGroupIds = input.readVarLongs();
         if (lostGroupIds.length > 0) {
           addIncompleteAttempt(attempt, lostGroupIds);
         }
       }
-      case Entries.DISMISSAL -> incompleteAttempts.remove(attempt);
+      case Entries.DISMISSAL -> incompleteAttempts.remove(AttemptId.read(input));
       default -> throw new AssertionError("transactions have no record of kind " + kind);
     }
   }
@@ -229,20 +240,15 @@ public final class TransactionTable implements BucketStateModule {
     }
     epoch = start.number();
     if (!start.keepsLog()) {
-      prepares.keySet().forEach(attempt -> addIncompleteAttempt(attempt, new long[] {0}));
-      prepares.clear();
-      resolutions.replaceAll(
-          (attempt, part) -> {
-            if (part.offset() < start.historyEndOffset()) {
-              return part;
-            }
-            addIncompleteAttempt(attempt, new long[] {0});
-            return new ResolvedPart(
-                part.cutNumber(),
-                TransactionMessage.Resolved.LOST,
-                part.prepareIndex(),
-                part.voteDigest());
-          });
+      for (LoggedPart part : listParts()) {
+        if (part.write != null) {
+          parts.remove(part.sequence);
+          addIncompleteAttempt(part.attempt, new long[] {0});
+        } else if (part.offset >= start.historyEndOffset()) {
+          part.offset = TransactionMessage.Resolved.LOST;
+          addIncompleteAttempt(part.attempt, new long[] {0});
+        }
+      }
     }
   }
 
@@ -255,8 +261,9 @@ public final class TransactionTable implements BucketStateModule {
     output.writeVarLong(lossIndex);
     output.writeVarLong(firstPrepareOffset);
     output.writeVarLongs(linkedTableIds.intStream().sorted().asLongStream().toArray());
-    writeMap(output, prepares, part -> part.write(output));
-    writeMap(output, resolutions, part -> part.write(output));
+    output.writeVarLong(nextSequence);
+    output.writeVarInt(parts.size());
+    listParts().forEach(part -> part.writeSnapshot(output));
     writeMap(output, decisions, decision -> decision.write(output));
     writeMap(output, incompleteAttempts, output::writeVarLongs);
   }
@@ -273,21 +280,39 @@ public final class TransactionTable implements BucketStateModule {
     lossIndex = input.readVarLong();
     firstPrepareOffset = input.readVarLong();
     Arrays.stream(input.readVarLongs()).mapToInt(Math::toIntExact).forEach(linkedTableIds::add);
-    readMap(input, prepares, PreparedPart::read);
-    readMap(input, resolutions, ResolvedPart::read);
+    nextSequence = input.readVarLong();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      addPart(LoggedPart.readSnapshot(input));
+    }
     readMap(input, decisions, CommitDecision::read);
     readMap(input, incompleteAttempts, ByteReader::readVarLongs);
   }
 
-  private void applyPrepare(AttemptId attempt, ByteReader input, AppliedEntry entry) {
+  private void applyResolution(ByteReader input) {
+    long sequence = input.readVarLong();
+    LoggedPart part = parts.get(sequence);
+    checkState(part != null && part.write != null, "part sequence=%s is not prepared", sequence);
+    part.readResolution(input);
+    resolvedCutNumber = Math.max(resolvedCutNumber, part.cutNumber);
+    cutNumber = Math.max(cutNumber, resolvedCutNumber);
+  }
+
+  private void addPart(LoggedPart part) {
+    if (!(parts instanceof Long2ObjectOpenHashMap)) {
+      parts = new Long2ObjectOpenHashMap<>(MIN_PART_CAPACITY);
+    }
+    parts.put(part.sequence, part);
+  }
+
+  private void applyPrepare(ByteReader input, AppliedEntry entry) {
+    AttemptId attempt = AttemptId.read(input);
+    lastPrepareIndex = entry.getIndex();
     var part =
-        new PreparedPart(
-            entry.getIndex(),
-            entry.position().timestampMicros(),
-            input.readVarLong(),
-            input.readSizedBytes());
-    checkState(prepares.put(attempt, part) == null, "attempt %s is prepared twice", attempt);
-    cutNumber = Math.max(cutNumber, part.cutNumber());
+        new LoggedPart(
+            nextSequence++, attempt, lastPrepareIndex, entry.position().timestampMicros());
+    part.readPrepare(input);
+    addPart(part);
+    cutNumber = Math.max(cutNumber, part.cutNumber);
     firstPrepareOffset = Math.min(firstPrepareOffset, entry.baseOffset());
     linkedTableIds.add(GroupIds.getTableId(attempt.groupId()));
   }
