@@ -12,6 +12,7 @@ import io.lodestar.core.admin.IncompleteRestore;
 import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.admin.LossRpcs;
 import io.lodestar.core.admin.RestorableTable;
+import io.lodestar.core.admin.UpgradeRpcs;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.TableInfo;
@@ -439,6 +440,19 @@ public final class Admin {
     return context
         .awaitMutation(() -> context.callMutation(LossRpcs.APPLY_PLAN, unused -> request))
         .pendingResetCount();
+  }
+
+  /**
+   * Ends a rolling upgrade, so that the nodes write the formats of their new release. Afterwards no
+   * node can be rolled back. Every member must be running that release.
+   *
+   * @return the cluster version, which is unchanged if there was no upgrade to finalize
+   */
+  @CanIgnoreReturnValue
+  public int finalizeUpgrade() {
+    int version = getClusterStatus().upgrade().targetVersion();
+    applyChange(UpgradeRpcs.FINALIZE_UPGRADE, unused -> new UpgradeRpcs.FinalizeUpgrade(version));
+    return version;
   }
 
   private CompletableFuture<TableInfo> awaitLogged(TableInfo altered) {

@@ -29,7 +29,8 @@ import picocli.CommandLine.Option;
 /** {@code lodestar cluster}. */
 @Command(
     name = "cluster",
-    description = "Creates a cluster, or runs one as processes on this machine.")
+    description =
+        "Creates a cluster, finalizes its upgrade, or runs one as processes on this machine.")
 public final class ClusterCommand {
   private static final int DEFAULT_NODE_COUNT = 3;
 
@@ -80,6 +81,21 @@ public final class ClusterCommand {
   int printClusterId(@Mixin ClientOptions clientOptions, @Mixin OutputOptions output) {
     try (Lodestar client = clientOptions.connect()) {
       printId(client.getAdmin().getClusterStatus().clusterId(), output);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(
+      name = "finalize-upgrade",
+      description =
+          "Ends a rolling upgrade once all nodes run the new release, and prints the cluster version. Afterwards no node can be rolled back.")
+  int finalizeUpgrade(@Mixin ClientOptions clientOptions, @Mixin OutputOptions output) {
+    int version;
+    try (Lodestar client = clientOptions.connect()) {
+      version = client.getAdmin().finalizeUpgrade();
+    }
+    try (ResultPrinter printer = output.openPrinter("cluster_version")) {
+      printer.print(version);
     }
     return ExitCodes.SUCCESS;
   }

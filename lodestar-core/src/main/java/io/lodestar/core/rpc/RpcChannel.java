@@ -31,7 +31,7 @@ final class RpcChannel implements ConnectionListener {
       timer.cancel();
       try {
         if (reader.readBoolean()) {
-          result.complete(RpcFrames.decodeBody(reader, responseType));
+          result.complete(RpcFrames.decodeResponse(reader, responseType));
         } else {
           result.completeExceptionally(RpcFrames.decodeFailure(reader));
         }

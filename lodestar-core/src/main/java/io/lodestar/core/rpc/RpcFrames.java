@@ -61,7 +61,13 @@ final class RpcFrames {
     return new RpcException(error, reader.readString(), reader.readVarInt());
   }
 
-  static <T> T decodeBody(ByteReader reader, Class<T> type) {
+  /** Ignores the fields that a later release has added for its own clients. */
+  static <T> T decodeResponse(ByteReader reader, Class<T> type) {
+    return Json.decodeKnownFields(
+        reader.getArray(), reader.getPosition(), reader.getRemaining(), type);
+  }
+
+  static <T> T decodeRequest(ByteReader reader, Class<T> type) {
     return Json.decode(reader.getArray(), reader.getPosition(), reader.getRemaining(), type);
   }
 

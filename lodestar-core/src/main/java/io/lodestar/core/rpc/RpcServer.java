@@ -127,7 +127,7 @@ public final class RpcServer implements ConnectionListener {
       }
       Registration<?, ?> registration = getRegistration(methodName);
       return registration.invoke(
-          RpcFrames.decodeBody(body, registration.method().requestType()), context);
+          RpcFrames.decodeRequest(body, registration.method().requestType()), context);
     } catch (MalformedDataException e) {
       return CompletableFuture.failedFuture(new IllegalArgumentException(e.getMessage(), e));
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package io.lodestar.core.security;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -48,6 +49,7 @@ public record Caller(String name, List<Grant> grants, long expiryEpochSecond) {
     return hasPermission(Permission.READ, tableName) || hasPermission(Permission.WRITE, tableName);
   }
 
+  @JsonIgnore
   public boolean isNode() {
     return hasPermission(Permission.NODE, Grant.ALL_TABLES);
   }

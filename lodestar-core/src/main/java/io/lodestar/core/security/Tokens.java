@@ -44,7 +44,8 @@ public final class Tokens {
         || authorityKeys.stream().noneMatch(key -> isSignedBy(key, parts))) {
       throw new AuthenticationException("the token was not issued by this cluster's authority");
     }
-    Claims claims = Json.decode(Base64.getUrlDecoder().decode(parts.get(1)), Claims.class);
+    Claims claims =
+        Json.decodeKnownFields(Base64.getUrlDecoder().decode(parts.get(1)), Claims.class);
 
     var grants = Splitter.on(' ').omitEmptyStrings().splitToStream(claims.scope());
     return new Caller(claims.sub(), grants.map(Grant::parse).toList(), claims.exp());

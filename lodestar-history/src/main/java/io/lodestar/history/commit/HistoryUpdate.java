@@ -1,5 +1,6 @@
 package io.lodestar.history.commit;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 /** What one commit changes. */
 public sealed interface HistoryUpdate {
   /** Returns the lowest stamp of the new data files, or {@link Long#MAX_VALUE}. */
+  @JsonIgnore
   default long getMinStamp() {
     return getNewFileLengths().keySet().stream()
         .mapToLong(ObjectNames::parseStamp)
@@ -23,6 +25,7 @@ public sealed interface HistoryUpdate {
   }
 
   /** Returns the length of each new data file, by its name. */
+  @JsonIgnore
   default Map<String, Long> getNewFileLengths() {
     return switch (this) {
       case AppendFiles append -> getFileLengths(append.files());

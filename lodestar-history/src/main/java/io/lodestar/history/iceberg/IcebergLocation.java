@@ -25,7 +25,8 @@ public final class IcebergLocation {
               .getBlobStore()
               .getLocation(store.getDirectory())
               .equals(
-                  Json.decode(store.getBlobStore().read(store.getBlobName(name)), Metadata.class)
+                  Json.decodeKnownFields(
+                          store.getBlobStore().read(store.getBlobName(name)), Metadata.class)
                       .location());
     } catch (RuntimeException e) {
       if (DamagedObjects.isDamage(e)) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
@@ -156,6 +157,8 @@ final class ControllerReplica implements StateMachine {
       proposal.complete(result);
     } catch (RpcException rejection) {
       proposal.completeExceptionally(rejection);
+    } catch (MalformedDataException e) {
+      throw createUnreadableException("entry " + index, e);
     }
     uncompactedBytes += payload.length;
     // Raft counts the entry as applied only after this call.
@@ -165,7 +168,11 @@ final class ControllerReplica implements StateMachine {
   @Override
   public void installSnapshot(long index, byte[] payload) {
     ClusterMetadata before = state.findMetadata();
-    state.installSnapshot(payload);
+    try {
+      state.installSnapshot(payload);
+    } catch (MalformedDataException e) {
+      throw createUnreadableException("snapshot at index " + index, e);
+    }
     recentChanges.recordStep(node.controlLoop().getNanoTime(), before, state.findMetadata());
     uncompactedBytes = 0;
   }
@@ -216,6 +223,13 @@ final class ControllerReplica implements StateMachine {
     if (wasLeading) {
       listener.onLeadershipLost();
     }
+  }
+
+  /** Halts the node. The transport would take the cause for a bad frame, and only disconnect. */
+  private static IllegalStateException createUnreadableException(
+      String subject, MalformedDataException cause) {
+    return new IllegalStateException(
+        "cannot apply the controller's %s: %s".formatted(subject, cause.getMessage()), cause);
   }
 
   private void startLeadingIfCurrent(long term) {

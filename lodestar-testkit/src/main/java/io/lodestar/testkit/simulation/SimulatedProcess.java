@@ -157,6 +157,10 @@ public final class SimulatedProcess implements Environment {
     return host.name;
   }
 
+  public Release getRelease() {
+    return network.getNegotiator().getRelease();
+  }
+
   public SimulatedHost getHost() {
     return host;
   }

@@ -21,7 +21,8 @@ class EpochRecorderTest {
   void epochThatPrecedesTheRecordStartsAtOffsetZero() {
     var table = new TableInfo(1, new UUID(1, 2), "t", Schema.parse("id INT", "id"), 2, 1, Map.of());
     String json = new String(Json.encode(Head.createEmpty(table, 0)), UTF_8);
-    Head legacy = Json.decode(json.replace("epochs", "unknown").getBytes(UTF_8), Head.class);
+    Head legacy =
+        Json.decodeKnownFields(json.replace("epochs", "unknown").getBytes(UTF_8), Head.class);
     var state = new TableHistory(2);
     state.raiseEpoch(1, 3);
 

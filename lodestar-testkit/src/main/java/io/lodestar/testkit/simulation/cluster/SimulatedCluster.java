@@ -141,6 +141,14 @@ public final class SimulatedCluster {
     return startNode(listAddresses(nodes.size() + 1));
   }
 
+  /** Starts a node that only runs history tasks. Its later starts need no such setting. */
+  public SimulatedNode addWorker() {
+    settings.put(Settings.WORKER.name(), "true");
+    SimulatedNode worker = addNode();
+    settings.remove(Settings.WORKER.name());
+    return worker;
+  }
+
   /** Makes every node a seed, for the starts from now on. */
   public void makeAllNodesSeeds() {
     setSeeds(listAddresses(nodes.size()));

@@ -56,6 +56,9 @@ public final class RandomRun {
     if (seed >= TransactionRun.FIRST_SEED && seed < TransactionRun.END_SEED) {
       return TransactionRun.run(seed);
     }
+    if (seed >= UpgradeRun.FIRST_SEED && seed < UpgradeRun.END_SEED) {
+      return UpgradeRun.run(seed);
+    }
     var simulation = new Simulation(seed);
     SplittableRandom random = simulation.getRandom();
     simulation
