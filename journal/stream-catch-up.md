@@ -105,3 +105,8 @@ The shards are saturated in both, at 57 µs per write. Publishing to current rea
   the blob store then sent 90 MB/s instead of 35.
 - A new leader has no cached blocks.
 - The `memory` profile at its full rate was not run with readers that fall behind.
+
+## Continuing a replay
+
+On saturated nodes at 450,000 writes/s, the search for each lagging bucket's block was 11% of the stream loop, because a turn ends after 256 KiB, which is about one block. A subscriber now remembers the last block of a replay that covered all its buckets,
+and searches again only if the next block is not needed as a whole. The gain was not measured.

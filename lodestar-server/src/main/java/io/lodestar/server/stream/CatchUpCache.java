@@ -50,12 +50,13 @@ final class CatchUpCache {
 
   /**
    * Returns whether any block was sent. {@code readers} are the subscriber's lagging ones. A call
-   * visits all of them, so it sends as many blocks as {@code canContinue} allows.
+   * may visit all of them, so it sends as many blocks as {@code canContinue} allows.
    */
   boolean offerBlocks(
       Subscriber subscriber, Collection<BucketReader> readers, BooleanSupplier canContinue) {
     // A log block in the middle of a replay would make the next published ones partly useless.
-    return offerPublishedBlocks(subscriber, readers, canContinue)
+    return continueReplay(subscriber, canContinue)
+        || offerPublishedBlocks(subscriber, readers, canContinue)
         || offerLogBlocks(subscriber, readers, canContinue);
   }
 
@@ -96,6 +97,21 @@ final class CatchUpCache {
     return entry != null && entry.getBlock().hasColumns(reader.getSubscriber().getProjection());
   }
 
+  /** Sends the blocks after the last replayed one while all their changes are needed. */
+  private static boolean continueReplay(Subscriber subscriber, BooleanSupplier canContinue) {
+    BlockCache.Entry first = subscriber.lastReplayed;
+    BlockCache.Entry last = first;
+    while (last != null && last.nextPublished != null && canContinue.getAsBoolean()) {
+      SharedBlock block = last.nextPublished.getBlock();
+      if (!subscriber.offerBlock(block, block.changeCount, TrafficClass.CATCH_UP)) {
+        break;
+      }
+      last = last.nextPublished;
+    }
+    subscriber.lastReplayed = last == first ? null : last;
+    return last != first;
+  }
+
   private boolean offerPublishedBlocks(
       Subscriber subscriber, Collection<BucketReader> readers, BooleanSupplier canContinue) {
     Coverage coverage = findCoverage(readers);
@@ -118,6 +134,8 @@ final class CatchUpCache {
               TrafficClass.CATCH_UP)) {
         break;
       }
+      subscriber.lastReplayed =
+          coverage.minUncoveredTimestampMicros() == Long.MAX_VALUE ? entry : null;
     }
     return entry != coverage.oldest();
   }

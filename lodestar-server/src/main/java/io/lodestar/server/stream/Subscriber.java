@@ -38,6 +38,12 @@ final class Subscriber implements ConnectionListener {
   /** Blocks replace a heartbeat, but do not tell the reader whether its own frames arrive. */
   private static final int MAX_SKIPPED_HEARTBEAT_COUNT = 3;
 
+  /**
+   * The last block of a replay that covers all lagging readers. It spares each turn a search of the
+   * cache for each of them.
+   */
+  BlockCache.@Nullable Entry lastReplayed;
+
   private final StreamEndpoint endpoint;
   private final Connection connection;
   private final Multiplexer<Subscriber>.Sender sender;
@@ -332,6 +338,7 @@ final class Subscriber implements ConnectionListener {
     } else {
       var reader = new BucketReader(this, feed, range);
       readers.put(range.bucket(), reader);
+      lastReplayed = null;
       feed.addReader(reader);
     }
   }
