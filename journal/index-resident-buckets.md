@@ -64,7 +64,7 @@ writeback queues of the others.
 
 ## Choice
 
-All of the changes. The price is disk: a resident bucket takes about twice its rows, and at most four
+All of the changes. The price is disk: a resident bucket then took about twice its rows, and at most four
 times. The tests restart and cut power while generations are being deleted.
 
 ## How often to flush
@@ -82,3 +82,19 @@ A flush stores every row that has changed since the last one, and those that the
 
 A write is three puts, so the choice saves 0.25 µs and 45 B per write. A restart replays up to twice as much; that time was not measured. The last two rows would leave no room for the rows that change during a slow flush,
 and would need more WAL than the default retains. **A small `wal.retained-size` costs CPU time and disk writes,** because the WAL asks for a flush before it deletes a segment.
+
+## Storing a moved row only every second time
+
+A third of the flushed rows had not changed: eviction had moved them, and made them dirty so that their old runs could be deleted. The first move now leaves a row clean, as a *survivor*, and its run stays.
+Most survivors are replaced by a put before eviction reaches them again, and only the others become dirty.
+
+The same benchmark, one run each. The two versions overlapped for most of their time, on a machine that was busier than for the table above.
+
+| Puts between flushes | Flush CPU per put, ns | Loop CPU per put, ns | Bytes written per put | Disk bytes per key |
+|---|---|---|---|---|
+| 0.7 GiB: before; after | 822; 638 | 919; 944 | 94; 73 | 203; 292 |
+| 3 GiB: before; after | 585; 443 | 922; 990 | 64; 47 | 202; 284 |
+
+That is 0.2 to 0.5 µs and 50 to 60 B per write. The loop may lose a little, because a put cannot overwrite a survivor in place. The runs take 40% more disk, which a restart reads to warm the cache, and their filters take 1.5 B more per key.
+
+Updating clean records in place would remove nearly all moves. It was not built: a chunk that any put can make dirty is never evictable, so it needs another way to free memory and to supersede runs.

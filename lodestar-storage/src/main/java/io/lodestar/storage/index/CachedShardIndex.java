@@ -145,7 +145,7 @@ final class CachedShardIndex implements ShardIndex {
     lookupReads.prepareReads();
     writeReads.prepareReads();
     warmer = new CacheWarmer(cache, batch);
-    warmsRecoveredBuckets = engine.getStatistics().rowBytes() <= 2 * memory.getCacheBytes();
+    warmsRecoveredBuckets = engine.getStatistics().rowBytes() <= 4 * memory.getCacheBytes();
   }
 
   @Override

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Records that are unlikely to be read again are <em>transient</em>. They have chunks of their
  * own, which are freed before all others.
+ *
+ * <p>A <em>survivor</em> is a flushed record that eviction has moved once without making it dirty.
+ * Its chunk keeps the runs that store it from being superseded.
  */
 final class RecordLog {
   /** A chunk and the length of its records. */
@@ -34,10 +37,25 @@ final class RecordLog {
     /** The next record that eviction examines. */
     int scanOffset;
 
+    /** In a chunk of survivors, a generation before that of each record's flush; otherwise -1. */
+    long survivorFloorGeneration = -1;
+
+    /** In a chunk of survivors, the {@link #freedChunkCount} at which eviction reaches it. */
+    long dueChunkCount;
+
     Chunk(int id, byte[] array, boolean isTransient) {
       this.id = id;
       this.array = array;
       this.isTransient = isTransient;
+    }
+
+    boolean holdsSurvivors() {
+      return survivorFloorGeneration >= 0;
+    }
+
+    /** Returns whether the live records may become survivors, since their flush is known. */
+    boolean holdsFlushedRecords() {
+      return generation >= 0 && !isTransient;
     }
 
     boolean hasSpace(int recordLength) {
@@ -68,6 +86,8 @@ final class RecordLog {
   }
 
   private static final long TRANSIENT_START_POSITION = 1L << 62;
+  private static final long CLEAN_POSITION = Long.MIN_VALUE;
+  private static final long SURVIVOR_POSITION = Long.MIN_VALUE / 2;
 
   private static final int MIN_CHUNK_SIZE = 4 << 10;
   private static final int MAX_CHUNK_SIZE = 16 << 20;
@@ -93,6 +113,11 @@ final class RecordLog {
   private final BitSet usedChunkIds = new BitSet();
   private final ChunkQueue mainQueue = new ChunkQueue(0);
   private final ChunkQueue transientQueue = new ChunkQueue(TRANSIENT_START_POSITION);
+
+  /** Oldest first. They queue apart, since they need not wait for a flush if memory is short. */
+  private final ArrayDeque<Chunk> survivorChunks = new ArrayDeque<>();
+
+  private Chunk survivorTail = NO_CHUNK;
   private final ArrayDeque<byte[]> recycledArrays = new ArrayDeque<>();
   private final Queue<byte[]> preallocatedArrays = new ConcurrentLinkedQueue<>();
 
@@ -104,6 +129,9 @@ final class RecordLog {
 
   private RecordMemory memory;
   private long usedBytes;
+
+  /** Excludes the transient chunks. */
+  private long freedChunkCount;
 
   /** The arrays that are in {@link #preallocatedArrays} or on their way there. */
   private int preallocatedCount;
@@ -145,17 +173,27 @@ final class RecordLog {
     return activeGeneration;
   }
 
-  long getFreedGeneration() {
-    return freedGeneration;
+  /** Returns the last generation whose flush stored none of the records of the main queue. */
+  long getSupersededGeneration() {
+    return survivorChunks.isEmpty()
+        ? freedGeneration
+        : survivorChunks.getFirst().survivorFloorGeneration;
   }
 
   DirtyEnd getDirtyEnd() {
     return new DirtyEnd(mainQueue.dirtyEndPosition, transientQueue.dirtyEndPosition);
   }
 
-  /** Returns the end position before a record was appended, or a negative value for a clean one. */
+  /**
+   * Returns the end position before a record was appended, or a negative value if it was not dirty.
+   */
   long getDirtyPosition(int address) {
     return chunkPositions[memory.getChunkId(address)] + memory.getOffset(address);
+  }
+
+  /** Returns whether a record came from {@link #allocateClean}, so that any run may store it. */
+  boolean isClean(int address) {
+    return chunkPositions[memory.getChunkId(address)] == CLEAN_POSITION;
   }
 
   int allocateDirty(int length, boolean isTransient) {
@@ -181,10 +219,23 @@ final class RecordLog {
         queue.evictableChunks.add(queue.cleanTail);
       }
       queue.cleanTail = createChunk(length, isTransient);
-      chunkPositions[queue.cleanTail.id] = Long.MIN_VALUE;
+      chunkPositions[queue.cleanTail.id] = CLEAN_POSITION;
     }
     hasNewCleanRecord |= !isTransient;
     return allocate(queue.cleanTail, length);
+  }
+
+  /** The record must come from a chunk that {@link Chunk#holdsFlushedRecords}. */
+  int allocateSurvivor(int length) {
+    if (!survivorTail.hasSpace(length)) {
+      survivorTail = createChunk(length, /* isTransient= */ false);
+      survivorTail.survivorFloorGeneration = freedGeneration;
+      // Puts have a whole cycle of the log to replace the survivors.
+      survivorTail.dueChunkCount = freedChunkCount + usedBytes / chunkLength;
+      chunkPositions[survivorTail.id] = SURVIVOR_POSITION;
+      survivorChunks.add(survivorTail);
+    }
+    return allocate(survivorTail, length);
   }
 
   /** Starts a new generation. The previous one must be durable. */
@@ -224,15 +275,20 @@ final class RecordLog {
   }
 
   @Nullable Chunk getNextEvictableChunk() {
-    return getQueue(!transientQueue.evictableChunks.isEmpty()).evictableChunks.peekFirst();
+    Chunk next = getQueue(!transientQueue.evictableChunks.isEmpty()).evictableChunks.peekFirst();
+    Chunk survivors = survivorChunks.peekFirst();
+    boolean areSurvivorsNext =
+        survivors != null
+            && (next == null || (!next.isTransient && survivors.dueChunkCount <= freedChunkCount));
+    return areSurvivorsNext ? survivors : next;
   }
 
   /** Frees an evictable chunk, none of whose records may be in the address table. */
   void freeChunk(Chunk chunk) {
+    ArrayDeque<Chunk> queue =
+        chunk.holdsSurvivors() ? survivorChunks : getQueue(chunk.isTransient).evictableChunks;
     checkState(
-        chunk.equals(getQueue(chunk.isTransient).evictableChunks.removeFirst()),
-        "chunk %s is not the oldest of its queue",
-        chunk.id);
+        chunk.equals(queue.removeFirst()), "chunk %s is not the oldest of its queue", chunk.id);
     checkState(
         chunk.generation <= durableGeneration,
         "a chunk of generation=%s is freed at durableGeneration=%s",
@@ -241,7 +297,11 @@ final class RecordLog {
     memory = memory.withChunk(chunk.id, NO_ARRAY);
     usedChunkIds.clear(chunk.id);
     usedBytes -= chunk.array.length;
+    if (chunk.equals(survivorTail)) {
+      survivorTail = NO_CHUNK;
+    }
     if (!chunk.isTransient) {
+      freedChunkCount++;
       // Dirty chunks are freed in order, and the next one may continue this one's last generation.
       freedGeneration = Math.max(freedGeneration, chunk.generation - 1);
     }

@@ -4,9 +4,9 @@ package io.lodestar.storage.index;
  * The cache's account of one bucket, from its opening or last clearing on.
  *
  * <p>A bucket is resident while all its rows are cached. Eviction moves a resident bucket's records
- * as dirty ones, so the next flush stores them again. The runs on disk then mirror the {@link
- * RecordLog}, and its oldest generations are deleted without a merge. See
- * journal/index-resident-buckets.md.
+ * first as survivors and then as dirty ones, so that a flush stores them again. The runs on disk
+ * then mirror two cycles of the {@link RecordLog}, and the older ones are deleted without a merge.
+ * See journal/index-resident-buckets.md.
  */
 final class RecordOwner {
   /** How much of the bucket is cached. */

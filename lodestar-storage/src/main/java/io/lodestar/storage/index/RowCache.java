@@ -109,7 +109,9 @@ final class RowCache {
       case RESIDENT ->
           new CacheCoverage(
               owner.liveBytes,
-              owner.cleanRecordCount == 0 ? log.getFreedGeneration() : CacheCoverage.NO_GENERATION);
+              owner.cleanRecordCount == 0
+                  ? log.getSupersededGeneration()
+                  : CacheCoverage.NO_GENERATION);
     };
   }
 
@@ -316,8 +318,11 @@ final class RowCache {
       if (owner.isWriteOnly()) {
         table.removeSlot(hash, slot);
       } else if (isRow && keepsAll && owner.isResident()) {
-        table.setAddress(
-            hash, slot, appendDirtyRecord(owner, array, rowOffset), /* isReferenced= */ false);
+        int newAddress =
+            chunk.holdsFlushedRecords()
+                ? appendSurvivor(owner, array, rowOffset)
+                : appendDirtyRecord(owner, array, rowOffset);
+        table.setAddress(hash, slot, newAddress, /* isReferenced= */ false);
       } else if ((isRow && keepsAll)
           || (isReferenced && !isOverCapacity && (isRow || !owner.isResident()))) {
         table.setAddress(
@@ -339,7 +344,7 @@ final class RowCache {
   private void subtractRecord(RecordOwner owner, int address, int length) {
     liveBytes -= length;
     owner.liveBytes -= length;
-    if (log.getDirtyPosition(address) < 0) {
+    if (log.isClean(address)) {
       owner.cleanRecordCount--;
     }
     // A wrong count would let a flush delete runs that hold the only copy of a row.
@@ -356,6 +361,13 @@ final class RowCache {
     writeRecord(address, owner, row, rowOffset);
     owner.dirtyRows.addRecord(RowLayout.getSortKey(row, rowOffset), address, length);
     activeDirtyBytes += length;
+    return address;
+  }
+
+  private int appendSurvivor(RecordOwner owner, byte[] row, int rowOffset) {
+    int address =
+        log.allocateSurvivor(RecordLayout.computeLength(RowLayout.getLength(row, rowOffset)));
+    writeRecord(address, owner, row, rowOffset);
     return address;
   }
 

@@ -232,7 +232,7 @@ final class RunIndexTest extends IndexContract {
     int rowCount = 3500;
     fillBuckets(harness, buckets, rowCount);
     long loadedBytes = disk.getUsedBytes();
-    updateLowerHalf(harness, buckets, rowCount, 60_000, random);
+    updateLowerHalf(harness, buckets, rowCount, 120_000, random);
     IndexStatistics statistics = harness.getIndex().getStatistics();
     assertThat(statistics.flushedBytes()).isGreaterThan(5 * loadedBytes);
     assertThat(statistics.mergedBytes()).isZero();

@@ -27,7 +27,7 @@ final class MergePolicy {
   private static final long MIN_SPARSE_FILE_LENGTH = 256 << 10;
 
   /** Twice what the runs of a fully cached bucket take while all buckets are equally busy. */
-  private static final int MAX_CACHED_SPACE_AMPLIFICATION = 4;
+  private static final int MAX_CACHED_SPACE_AMPLIFICATION = 8;
 
   private static final double MAX_SCARCE_SPACE_AMPLIFICATION = 1.5;
   private static final int MAX_CACHED_RUN_COUNT = 48;
