@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks what one reader thread receives: offsets must be contiguous, and each window of changes
  * must have the same digest as for every other reader of the projection.
+ *
+ * <p>A live reader starts at the end of the preload, usually within a window. The rest of that
+ * window has a digest of its own, which the verifier computes too.
  */
 public final class ReaderChecker {
   private final TableChecker checker;
@@ -23,7 +26,14 @@ public final class ReaderChecker {
   /** The next offset of each bucket. Other threads read it to follow the reader's progress. */
   private final AtomicLongArray positions;
 
-  private record ProjectionDigest(String name, int[] columns, long[] windowSums) {}
+  /** The end of the preload in each bucket. Assigning it publishes the {@code preloadSums}. */
+  private volatile long @Nullable [] preloadEndOffsets;
+
+  private boolean skipsPreload;
+
+  /** {@code preloadSums} are the {@code windowSums} at the end of the preload. */
+  private record ProjectionDigest(
+      String name, int[] columns, long[] windowSums, long[] preloadSums) {}
 
   /** Creates the checker of a reader of {@code projection}, which is null for all columns. */
   public ReaderChecker(TableChecker checker, String readerName, @Nullable String projection) {
@@ -42,6 +52,7 @@ public final class ReaderChecker {
         new ProjectionDigest(
             projection == null ? "all columns" : "projection " + projection,
             checker.table.getProjection(projection),
+            new long[positions.length()],
             new long[positions.length()]));
   }
 
@@ -57,6 +68,27 @@ public final class ReaderChecker {
   public void seekToWindow(int bucket, long offset) {
     digests.forEach(digest -> digest.windowSums()[bucket] = 0);
     positions.set(bucket, offset & ~windowMask);
+  }
+
+  /** Moves a new reader of {@code buckets} to the end of the preload. */
+  public void skipPreload(int[] buckets, long[] endOffsets) {
+    for (int bucket : buckets) {
+      positions.set(bucket, endOffsets[bucket]);
+    }
+    skipsPreload = true;
+    preloadEndOffsets = endOffsets;
+  }
+
+  /** Call it on a verifier that has not started, or that waits at {@code endOffsets}. */
+  public void markPreloadEnd(long[] endOffsets) {
+    for (int bucket = 0; bucket < endOffsets.length; bucket++) {
+      savePreloadSums(bucket);
+    }
+    preloadEndOffsets = endOffsets;
+  }
+
+  private void savePreloadSums(int bucket) {
+    digests.forEach(digest -> digest.preloadSums()[bucket] = digest.windowSums()[bucket]);
   }
 
   public void checkChange(Change change) {
@@ -114,6 +146,10 @@ public final class ReaderChecker {
     if ((offset & windowMask) == windowMask) {
       completeWindow(bucket, offset);
     }
+    long[] endOffsets = preloadEndOffsets;
+    if (endOffsets != null && offset + 1 == endOffsets[bucket]) {
+      savePreloadSums(bucket);
+    }
     positions.setRelease(bucket, offset + 1);
   }
 
@@ -127,10 +163,23 @@ public final class ReaderChecker {
   }
 
   private void completeWindow(int bucket, long offset) {
+    int window = checker.getWindow(offset);
+    long[] endOffsets = preloadEndOffsets;
+    boolean endsPreload =
+        endOffsets != null
+            && (endOffsets[bucket] & windowMask) != 0
+            && checker.getWindow(endOffsets[bucket]) == window;
     for (ProjectionDigest digest : digests) {
-      long sum = digest.windowSums()[bucket] | 1;
+      long sum = digest.windowSums()[bucket];
       digest.windowSums()[bucket] = 0;
-      checker.compareWindow(digest.name(), bucket, checker.getWindow(offset), sum, readerName);
+      if (endsPreload) {
+        String name = digest.name() + " after the preload";
+        long laterSum = sum - digest.preloadSums()[bucket];
+        checker.compareWindow(name, bucket, window, laterSum | 1, readerName);
+      }
+      if (!(endsPreload && skipsPreload)) {
+        checker.compareWindow(digest.name(), bucket, window, sum | 1, readerName);
+      }
     }
   }
 }

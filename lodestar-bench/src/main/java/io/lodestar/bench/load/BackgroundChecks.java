@@ -26,10 +26,6 @@ final class BackgroundChecks {
     stores.forEach(_ -> unresolvedResults.add(new ArrayList<>()));
   }
 
-  long[][] fetchEndOffsets() {
-    return stores.stream().map(StoreTable::getEndOffsets).toArray(long[][]::new);
-  }
-
   void startResolver(long endNanos) {
     resolver =
         context

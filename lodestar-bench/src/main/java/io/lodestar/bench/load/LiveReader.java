@@ -189,6 +189,10 @@ final class LiveReader {
         table.getName());
   }
 
+  void markPreloadEnd(long[][] endOffsets) {
+    checker.markPreloadEnd(endOffsets[table.index()]);
+  }
+
   boolean isVerifier() {
     return verifier != null;
   }

@@ -39,6 +39,11 @@ public final class LocalWorker implements Worker {
   }
 
   @Override
+  public void markPreloadEnd(long[][] endOffsets) {
+    getRun().markPreloadEnd(endOffsets);
+  }
+
+  @Override
   public void startLoad(long startNanos) {
     phaseThread = threads.startThread("load", () -> getRun().runLoad(startNanos));
   }

@@ -145,12 +145,13 @@ final class ProcessRun implements AutoCloseable {
     readers.waitForLiveReaders(endOffsets);
   }
 
+  void markPreloadEnd(long[][] endOffsets) {
+    readers.markPreloadEnd(endOffsets);
+  }
+
   void runLoad(long startNanos) throws InterruptedException {
     context.metrics().startTimelines(startNanos);
-    if (!plan.readers().isEmpty()) {
-      long[][] latestOffsets = checks.fetchEndOffsets();
-      plan.readers().forEach(reader -> readers.startReader(reader, latestOffsets, startNanos));
-    }
+    plan.readers().forEach(reader -> readers.startReader(reader, startNanos));
     sendLoad(workload, startNanos);
     if (workload.steps().rates().isEmpty()) {
       readers.stopReplayers();

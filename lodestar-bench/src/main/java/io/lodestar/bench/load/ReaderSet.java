@@ -21,6 +21,9 @@ final class ReaderSet {
   private final List<HistoryReplayer> replayers = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
 
+  /** By table and bucket. Empty until the preload has ended. */
+  private long[][] preloadEndOffsets = {};
+
   ReaderSet(RunContext context, ClientThreads liveThreads, ClientThreads historyThreads) {
     this.context = context;
     this.liveThreads = liveThreads;
@@ -44,6 +47,9 @@ final class ReaderSet {
         var reader =
             new LiveReader(
                 context, table, name, store, buckets, checker, verifier, measuresDelivery);
+        if (preloadEndOffsets.length > 0) {
+          reader.markPreloadEnd(preloadEndOffsets);
+        }
         if (measuresDelivery && slice.listBuckets(spec.buckets()).length == spec.buckets()) {
           reader.subscribeToAllBuckets();
         }
@@ -52,7 +58,13 @@ final class ReaderSet {
     }
   }
 
-  void startReader(ProcessPlan.Reader reader, long[][] latestOffsets, long startNanos) {
+  /** Call it once the verifier, if it runs, has reached {@code endOffsets}. */
+  void markPreloadEnd(long[][] endOffsets) {
+    preloadEndOffsets = endOffsets;
+    liveReaders.forEach(verifier -> verifier.markPreloadEnd(endOffsets));
+  }
+
+  void startReader(ProcessPlan.Reader reader, long startNanos) {
     Start start = reader.group().start();
     StoreClient client = (start == Start.HISTORY ? historyThreads : liveThreads).connectClient();
     for (RunContext.Table table : context.tables()) {
@@ -80,9 +92,8 @@ final class ReaderSet {
       if (buckets.length == 0) {
         continue;
       }
-      for (int bucket : buckets) {
-        checker.seekToWindow(
-            bucket, start == Start.LATEST ? latestOffsets[table.index()][bucket] : 0);
+      if (start == Start.LATEST) {
+        checker.skipPreload(buckets, preloadEndOffsets[table.index()]);
       }
       var liveReader =
           new LiveReader(

@@ -33,6 +33,9 @@ public interface Worker extends AutoCloseable {
   /** Waits until the process's live readers have reached {@code endOffsets}. */
   void startCatchUp(long[][] endOffsets);
 
+  /** Sets where the live readers start. The verifiers have reached {@code endOffsets}. */
+  void markPreloadEnd(long[][] endOffsets);
+
   /** Runs warm-up and measurement from {@code startNanos}, and waits for every outcome. */
   void startLoad(long startNanos);
 

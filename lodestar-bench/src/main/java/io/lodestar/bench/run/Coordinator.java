@@ -225,6 +225,8 @@ public final class Coordinator {
     progress.accept("preloaded at %,.0f rows/s".formatted(preloadRowsPerSecond));
     beginPhase("catch_up");
     waitForReaders(stores, _ -> {});
+    long[][] endOffsets = fetchEndOffsets(stores);
+    workers.startPhase(worker -> worker.markPreloadEnd(endOffsets));
     if (workload.readers().stream().anyMatch(r -> r.count() > 0 && r.start() == Start.HISTORY)) {
       progress.accept("waiting until most of the preload is in cold history");
       checkState(

@@ -133,6 +133,20 @@ class CoordinatorTest {
   }
 
   @Test
+  void liveReadersReceiveNoPreloadedChange() throws Exception {
+    WorkloadFile file = createWorkload();
+    file.setField("writes.rate", "0");
+    file.setField("lookups", "{rate: 100}");
+    file.setField("readers", "[{count: 1}]");
+    file.setField("checks.enabled", "false");
+
+    JsonNode report = runLocally(file, new ModelStore());
+
+    assertCorrect(report);
+    assertThat(report.path("counts").path("live_changes").asLong(-1)).isZero();
+  }
+
+  @Test
   void runsRateStepsBetweenTwoComparisons() throws Exception {
     JsonNode report = runWithRemoteWorkers(createWorkloadWithSteps(), new ModelStore());
 
