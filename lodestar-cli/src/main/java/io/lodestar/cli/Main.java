@@ -21,6 +21,7 @@ import io.lodestar.cli.kafka.KafkaGatewayCommand;
 import io.lodestar.cli.load.ImportCommand;
 import io.lodestar.cli.output.OutputClosedException;
 import io.lodestar.cli.security.CertsCommand;
+import io.lodestar.cli.security.QuotaCommand;
 import io.lodestar.cli.sql.SqlCommand;
 import io.lodestar.core.runtime.Address;
 import java.io.PrintWriter;
@@ -62,6 +63,7 @@ public final class Main {
           ImportCommand.class,
           SqlCommand.class,
           CertsCommand.class,
+          QuotaCommand.class,
           ClusterCommand.class,
           ServerCommand.class,
           NodeCommand.class,

@@ -41,7 +41,8 @@ class ModuleBoundaryTest {
   /** The server's packages, lowest layer first. docs/architecture.md names the layers. */
   private static final List<List<String>> SERVER_LAYERS =
       List.of(
-          List.of("concurrent", "config", "clock", "context", "http", "network", "placement"),
+          List.of(
+              "concurrent", "config", "clock", "context", "http", "network", "placement", "quota"),
           List.of("replication"),
           List.of("bucket", "controller", "frontend", "shard"),
           List.of("history", "tiering", "stream", "rebuild", "audit", "transaction"),

@@ -10,8 +10,11 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.admin.RevocationRpcs;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,32 +38,12 @@ final class RevocationCommands {
 
     @Override
     public Integer call() {
-      List<Integer> pendingNodeIds;
-      try (Lodestar client = clientOptions.connect()) {
-        ClientContext context = getContext(client);
-        pendingNodeIds =
-            context
-                .awaitMutation(
-                    () ->
-                        context.callMutation(
-                            RevocationRpcs.SET_REVOCATION,
-                            requestId ->
-                                new RevocationRpcs.SetRevocation(requestId, name, !isUndo)))
-                .pendingNodeIds();
-      }
-      output
-          .getStreams()
-          .err()
-          .println(
-              "The client '%s' is %s.%s"
-                  .formatted(
-                      name,
-                      isUndo ? "no longer revoked" : "revoked",
-                      pendingNodeIds.isEmpty()
-                          ? ""
-                          : " Nodes %s apply that only once they reach the cluster again."
-                              .formatted(pendingNodeIds)));
-      return ExitCodes.SUCCESS;
+      return editAllNodes(
+          clientOptions,
+          output,
+          RevocationRpcs.SET_REVOCATION,
+          requestId -> new RevocationRpcs.SetRevocation(requestId, name, !isUndo),
+          "The client '%s' is %s.".formatted(name, isUndo ? "no longer revoked" : "revoked"));
     }
   }
 
@@ -86,4 +69,28 @@ final class RevocationCommands {
   }
 
   private RevocationCommands() {}
+
+  /** Calls {@code method}, and prints {@code message} with the nodes that lack its change. */
+  static <Q> int editAllNodes(
+      ClientOptions clientOptions,
+      OutputOptions output,
+      RpcMethod<Q, RevocationRpcs.Propagation> method,
+      Function<UUID, Q> newRequest,
+      String message) {
+    List<Integer> pendingNodeIds;
+    try (Lodestar client = clientOptions.connect()) {
+      ClientContext context = getContext(client);
+      pendingNodeIds =
+          context.awaitMutation(() -> context.callMutation(method, newRequest)).pendingNodeIds();
+    }
+    output
+        .getStreams()
+        .err()
+        .println(
+            pendingNodeIds.isEmpty()
+                ? message
+                : "%s Nodes %s apply that only once they reach the cluster again."
+                    .formatted(message, pendingNodeIds));
+    return ExitCodes.SUCCESS;
+  }
 }

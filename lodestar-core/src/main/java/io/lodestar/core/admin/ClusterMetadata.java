@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param controller the placement of {@link GroupIds#CONTROLLER}
  * @param nodes by id, removed ones included
  * @param revokedCallers the sorted names of the clients whose credentials every node refuses
+ * @param quotas sorted by the names of their callers
  * @param tables by id, with the dropped ones that still have replicas
  * @param partial whether a bucket that the holder does not host may be {@link
  *     BucketPlacement#UNKNOWN}
@@ -46,6 +47,7 @@ public record ClusterMetadata(
     SortedMap<Integer, TableMetadata> tables,
     boolean partial,
     List<String> revokedCallers,
+    List<Quota> quotas,
     ClusterVersion clusterVersion) {
 
   /** Receives a group and its placement. */
@@ -57,6 +59,7 @@ public record ClusterMetadata(
     nodes = ImmutableSortedMap.copyOfSorted(nodes);
     tables = ImmutableSortedMap.copyOfSorted(tables);
     revokedCallers = List.copyOf(revokedCallers);
+    quotas = List.copyOf(quotas);
   }
 
   /** Returns version 1 of a new cluster, whose {@code founders} all run the controller. */
@@ -87,6 +90,7 @@ public record ClusterMetadata(
         new TreeMap<>(),
         /* partial= */ false,
         List.of(),
+        List.of(),
         ClusterVersion.of(version));
   }
 
@@ -100,6 +104,7 @@ public record ClusterMetadata(
             new TreeMap<>(),
             new TreeMap<>(),
             delta.partial(),
+            List.of(),
             List.of(),
             delta.clusterVersion())
         .applyDelta(delta);
@@ -279,6 +284,7 @@ public record ClusterMetadata(
         changedTables,
         isPartial,
         revokedCallers.isEmpty() ? null : revokedCallers,
+        quotas.isEmpty() ? null : quotas,
         clusterVersion);
   }
 
@@ -315,6 +321,7 @@ public record ClusterMetadata(
         newTables,
         delta.partial() || (partial && delta.baseVersion() > 0),
         Objects.requireNonNullElse(delta.revokedCallers(), List.of()),
+        Objects.requireNonNullElse(delta.quotas(), List.of()),
         delta.clusterVersion());
   }
 

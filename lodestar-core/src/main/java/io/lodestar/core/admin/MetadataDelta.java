@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableIds the ids of all tables in the metadata, changed or not
  * @param partial whether its tables have only the placement that one node uses
  * @param revokedCallers all of them, or null if there is none
+ * @param quotas likewise
  * @param clusterVersion absent in metadata from before release 0.4.0
  */
 public record MetadataDelta(
@@ -28,6 +29,7 @@ public record MetadataDelta(
     List<TableDelta> tables,
     boolean partial,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> revokedCallers,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Quota> quotas,
     ClusterVersion clusterVersion) {
   public MetadataDelta {
     clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.FIRST);

@@ -32,12 +32,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One table, addressed by Kafka's offsets. Thread-safe. Its methods fail with {@link
  * LodestarException}.
  */
 public final class TableSource {
+  private static final Logger LOG = LoggerFactory.getLogger(TableSource.class);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration NAME_REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final ReadAhead RANGE_READ_AHEAD = new ReadAhead(2 << 20, 1);
@@ -133,11 +136,17 @@ public final class TableSource {
   /** Returns the offset below which {@code currentEpoch} has the changes of {@code oldEpoch}. */
   public long findCommonEndOffset(int bucket, int oldEpoch, int currentEpoch) {
     BucketStatus status = findStatusWithTerm(bucket, 0);
+    List<ObservedTerms.Range> ranges = terms.listRanges(getInfo().uuid(), bucket, oldEpoch);
     long observedEndOffset =
         TermComparison.findCommonEndOffset(
-            terms.listRanges(getInfo().uuid(), bucket, oldEpoch),
-            status.endOffset(),
-            offset -> findStatusWithTerm(bucket, offset).term());
+            ranges, status.endOffset(), offset -> findStatusWithTerm(bucket, offset).term());
+    LOG.info(
+        "Epoch {} of bucket {} of table '{}' has the observed changes below offset {}: {}",
+        currentEpoch,
+        bucket,
+        getInfo().name(),
+        observedEndOffset,
+        ranges);
     // Only terms can show that the replaced log had the same changes.
     if (oldEpoch < status.lastReplacingEpoch()) {
       return observedEndOffset;

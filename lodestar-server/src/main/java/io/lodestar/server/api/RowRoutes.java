@@ -15,6 +15,7 @@ import io.lodestar.client.Table;
 import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.api.ByteBudget.Reservation;
@@ -50,8 +51,10 @@ final class RowRoutes {
   }
 
   private final JsonExchanges exchanges;
+  private final HttpQuotas quotas;
 
-  RowRoutes(JsonExchanges exchanges) {
+  RowRoutes(JsonExchanges exchanges, HttpQuotas quotas) {
+    this.quotas = quotas;
     this.exchanges = exchanges;
   }
 
@@ -95,6 +98,7 @@ final class RowRoutes {
                   .map(parser::parseKey)
                   .map(Row::copyKeyOf)
                   .orElse(null);
+          quotas.chargeRequests(call, RequestKind.LOOKUP, 1);
           // Charged on the client's event loop, before that decodes the page of another request.
           RowPage page =
               await(
@@ -141,8 +145,9 @@ final class RowRoutes {
         });
   }
 
-  private static List<Object> lookUpKeys(
+  private List<Object> lookUpKeys(
       HttpCall call, Table table, List<byte[]> keys, Reservation results) {
+    quotas.chargeRequests(call, RequestKind.LOOKUP, keys.size());
     RequestBuffer buffer = table.newRequestBuffer();
     var resultBytes = new AtomicLong();
     int overheadBytes =

@@ -43,6 +43,7 @@ public final class TableApi {
   private final TableCache lowPriorityTables;
   private final ListingLimiter listings = new ListingLimiter();
   private final JsonExchanges exchanges;
+  private final HttpQuotas quotas;
   private final RowRoutes rows;
   private final WriteRoutes writes;
   private final TransactionRoutes transactions;
@@ -53,9 +54,10 @@ public final class TableApi {
       NodeContext node, Supplier<Lodestar> client, Supplier<Lodestar> lowPriorityClient) {
     long heapBytes = node.config().getMachine().heapBytes();
     exchanges = new JsonExchanges(node.memory());
-    rows = new RowRoutes(exchanges);
-    writes = new WriteRoutes(exchanges);
-    transactions = new TransactionRoutes(exchanges);
+    quotas = new HttpQuotas(node.quotas());
+    rows = new RowRoutes(exchanges, quotas);
+    writes = new WriteRoutes(exchanges, quotas);
+    transactions = new TransactionRoutes(exchanges, quotas);
     readers = new ReaderRoutes(node, exchanges);
     queries =
         new QueryRoutes(
@@ -106,8 +108,8 @@ public final class TableApi {
     call.checkPermission(Permission.READ, path.getFirst());
     call.checkQueryParameters(JsonExchanges.TIMEOUT_PARAMETER);
     Table table = path.size() == 2 ? tables.findOpenTable(path.getFirst()) : null;
-    if (table == null) {
-      throw new HttpException(404, "the path names no open table");
+    if (table == null || !quotas.isLookupUnlimited(call)) {
+      throw new HttpException(404, "the path names no open table, or the caller has a quota");
     }
     return InlineLookup.lookUpRow(
         call, JsonExchanges.findTimeout(call).map(table::withRequestTimeout).orElse(table), body);
@@ -253,7 +255,7 @@ public final class TableApi {
   private TableCache selectTables(HttpCall call) {
     Priority priority =
         call.getQueryParameter(PRIORITY_PARAMETER).map(Priority::parse).orElse(Priority.NORMAL);
-    return priority == Priority.LOW ? lowPriorityTables : tables;
+    return quotas.limitPriority(call, priority) == Priority.LOW ? lowPriorityTables : tables;
   }
 
   private static Map<String, Object> describeTable(TableInfo table) {

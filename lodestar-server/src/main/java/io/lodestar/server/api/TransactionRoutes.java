@@ -17,6 +17,7 @@ import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.json.JsonTransaction;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationErrors;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.http.HandlerWaits;
 import io.lodestar.server.http.HttpCall;
@@ -33,8 +34,10 @@ final class TransactionRoutes {
   private static final int MAX_CUT_TABLE_COUNT = 100;
 
   private final JsonExchanges exchanges;
+  private final HttpQuotas quotas;
 
-  TransactionRoutes(JsonExchanges exchanges) {
+  TransactionRoutes(JsonExchanges exchanges, HttpQuotas quotas) {
+    this.quotas = quotas;
     this.exchanges = exchanges;
   }
 
@@ -48,6 +51,7 @@ final class TransactionRoutes {
         (body, _, applyTimeout) -> {
           JsonTransaction transaction = JsonTransaction.parseBody(body);
           checkPermissions(call, transaction.getTableNames());
+          quotas.chargeRequests(call, RequestKind.WRITE, 1);
           Function<Function<String, Table>, List<TransactionCall.Operation>> bindOperations =
               openTable ->
                   JsonTransactions.bindOperations(transaction, openTable.andThen(applyTimeout));

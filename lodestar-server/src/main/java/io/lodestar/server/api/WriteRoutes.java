@@ -14,6 +14,7 @@ import io.lodestar.client.WriteCallback;
 import io.lodestar.client.internal.stream.ReturnedRows;
 import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.core.protocol.OperationReader;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
@@ -39,8 +40,10 @@ final class WriteRoutes {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   private final JsonExchanges exchanges;
+  private final HttpQuotas quotas;
 
-  WriteRoutes(JsonExchanges exchanges) {
+  WriteRoutes(JsonExchanges exchanges, HttpQuotas quotas) {
+    this.quotas = quotas;
     this.exchanges = exchanges;
   }
 
@@ -122,13 +125,14 @@ final class WriteRoutes {
    * @param legacyFirstKey under which 0.3.0 may have stored the result of the first write. That
    *     write is sent with its own key only if there is no such result.
    */
-  private static List<CompletableFuture<Map<String, @Nullable Object>>> submitWrites(
+  private List<CompletableFuture<Map<String, @Nullable Object>>> submitWrites(
       HttpCall call,
       Table table,
       ParsedWrites parsed,
       Optional<String> key,
       Optional<String> legacyFirstKey) {
     List<byte[]> writes = parsed.getWrites();
+    quotas.chargeRequests(call, RequestKind.WRITE, writes.size());
     RequestBuffer buffer = table.newRequestBuffer();
     List<CompletableFuture<Map<String, @Nullable Object>>> results = new ArrayList<>();
     var timing = new ServerTiming();

@@ -9,6 +9,7 @@ import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.quota.NodeQuotas;
 import io.lodestar.storage.disk.DiskScheduler;
 import java.util.function.Supplier;
 
@@ -30,4 +31,5 @@ public record NodeContext(
     Supplier<ClusterMetadata> metadata,
     RpcServer rpcServer,
     RpcClient rpcClient,
-    ControllerClient controller) {}
+    ControllerClient controller,
+    NodeQuotas quotas) {}

@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.QuotaRpcs;
 import io.lodestar.core.admin.RevocationRpcs;
 import io.lodestar.core.admin.UpgradeRpcs;
 import io.lodestar.core.metadata.NodeInfo;
@@ -51,6 +52,7 @@ public final class Controller {
       TableDropper dropper,
       NodeAdmin nodes,
       UpgradeAdmin upgrades,
+      QuotaAdmin quotas,
       PlacementDriver placement) {}
 
   private final NodeContext node;
@@ -106,6 +108,18 @@ public final class Controller {
         (request, context) ->
             RevocationAdmin.setRevocation(
                 requireNonNull(leader).leadership(), request, context.caller()));
+    registerLeaderRpc(
+        QuotaRpcs.SET_QUOTA,
+        (request, context) -> requireNonNull(leader).quotas().setQuota(request, context.caller()));
+    registerRpc(
+        QuotaRpcs.REMOVE_QUOTA, (current, request) -> current.quotas().removeQuota(request));
+    registerRpc(
+        QuotaRpcs.LIST_QUOTAS,
+        (current, _) -> replica.confirmLeadership().thenApply(_ -> current.quotas().listQuotas()));
+    registerRpc(
+        QuotaRpcs.REPORT_USAGE,
+        (current, request) ->
+            CompletableFuture.completedFuture(current.quotas().computeShares(request)));
     registerRpc(AdminRpcs.ALTER_COLUMNS, this::alterColumns);
     registerLeaderRpc(AdminRpcs.RENAME_TABLE, this::renameTable);
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
@@ -233,6 +247,7 @@ public final class Controller {
               new NodeAdmin(
                   leadership, node.controlLoop(), node.config().get(Settings.COMPLETE_NODE_COUNT)),
               upgrades,
+              new QuotaAdmin(node.controlLoop(), leadership),
               placement);
       state.getModules().forEach(ControllerModule::onLeadershipGained);
       placement.runRound();

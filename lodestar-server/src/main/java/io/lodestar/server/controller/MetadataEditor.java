@@ -11,6 +11,7 @@ import io.lodestar.core.admin.ClusterVersion;
 import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.Quota;
 import io.lodestar.core.admin.TableDrop;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
@@ -34,6 +35,7 @@ public final class MetadataEditor {
   private final SortedMap<Integer, TableMetadata> tables;
   private final Map<Integer, List<BucketPlacement>> editedBuckets = new TreeMap<>();
   private final Set<String> revokedCallers;
+  private final Map<String, Quota> quotas = new TreeMap<>();
   private BucketPlacement controller;
   private int lastTableId;
   private ClusterVersion clusterVersion;
@@ -49,6 +51,7 @@ public final class MetadataEditor {
     nodes = new TreeMap<>(base.nodes());
     tables = new TreeMap<>(base.tables());
     revokedCallers = new TreeSet<>(base.revokedCallers());
+    base.quotas().forEach(quota -> quotas.put(quota.callerName(), quota));
     controller = base.controller();
     lastTableId = base.lastTableId();
     clusterVersion = base.clusterVersion();
@@ -116,6 +119,12 @@ public final class MetadataEditor {
       nodes.put(nodeId, new NodeMetadata(old.info(), old.state(), partial, version, old.release()));
       changed = true;
     }
+  }
+
+  /** A null {@code quota} removes the caller's. */
+  void setQuota(String callerName, @Nullable Quota quota) {
+    changed = true;
+    quotas.compute(callerName, (_, _) -> quota);
   }
 
   void setRevoked(String callerName, boolean isRevoked) {
@@ -216,6 +225,7 @@ public final class MetadataEditor {
         tables,
         /* partial= */ false,
         List.copyOf(revokedCallers),
+        List.copyOf(quotas.values()),
         clusterVersion);
   }
 

@@ -133,7 +133,7 @@ final class CachedLookups {
         requests.add(LookupRequest.read(input, nowNanos));
         cost += requests.getLast().getCost();
       }
-      if (!channel.getLookupCredit().tryCharge(NO_GROUP, cost)) {
+      if (!channel.getLookupCredit().tryCharge(NO_GROUP, requests.size(), cost)) {
         refuseBatch(channel);
       } else if (iterationLookupCount >= BUSY_LOOKUP_COUNT && channel.hasShardCapacity()) {
         channel.forwardLookups(List.copyOf(requests), NO_GROUP);

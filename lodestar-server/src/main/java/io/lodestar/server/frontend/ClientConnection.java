@@ -4,11 +4,14 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.Priority;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.ShardSwitch;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
+import io.lodestar.server.quota.NodeQuotas;
+import io.lodestar.server.quota.RateLimiter;
 import io.lodestar.server.shard.ClientChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +27,13 @@ final class ClientConnection implements ConnectionListener {
   private final Connection connection;
   private final List<ShardRoute> routes;
   private final CachedLookups lookups;
+  private final NodeQuotas quotas;
   private final @Nullable ShardChannel[] channels;
   private final List<ShardChannel> openChannels = new ArrayList<>();
   private final ShardSwitch shardSwitch = new ShardSwitch();
   private final List<Response> deferredResponses = new ArrayList<>();
   private EventLoop.@Nullable Timer sendTimer;
+  private Priority maxPriority = Priority.NORMAL;
   private int receivingShard;
   private int deferredBytes;
   private long lastSendNanos;
@@ -38,7 +43,12 @@ final class ClientConnection implements ConnectionListener {
   int unprovedBytes;
 
   ClientConnection(
-      EventLoop loop, Connection connection, List<ShardRoute> routes, CachedLookups lookups) {
+      EventLoop loop,
+      Connection connection,
+      List<ShardRoute> routes,
+      CachedLookups lookups,
+      NodeQuotas quotas) {
+    this.quotas = quotas;
     this.loop = loop;
     this.connection = connection;
     this.routes = routes;
@@ -57,10 +67,18 @@ final class ClientConnection implements ConnectionListener {
       }
       return;
     }
+    Priority currentMaxPriority = quotas.limitPriority(getCaller(), Priority.NORMAL);
+    if (currentMaxPriority != maxPriority && !openChannels.isEmpty()) {
+      // A channel keeps its priority. The client connects again and repeats its requests.
+      close();
+      return;
+    }
+    maxPriority = currentMaxPriority;
     ShardChannel channel = channels[receivingShard];
     if (channel == null) {
-      channel =
-          new ShardChannel(this, loop, routes.get(receivingShard), Priority.fromFirstFrame(frame));
+      Priority priority =
+          maxPriority == Priority.LOW ? maxPriority : Priority.fromFirstFrame(frame);
+      channel = new ShardChannel(this, loop, routes.get(receivingShard), priority);
       channels[receivingShard] = channel;
       openChannels.add(channel);
     }
@@ -87,6 +105,11 @@ final class ClientConnection implements ConnectionListener {
   /** Thread-safe. */
   Caller getCaller() {
     return connection.getCaller();
+  }
+
+  /** Thread-safe. */
+  @Nullable RateLimiter findLimiter(RequestKind kind) {
+    return quotas.findLimiter(getCaller(), kind);
   }
 
   /** Thread-safe. */

@@ -42,7 +42,7 @@ public final class NetworkThread {
   public ConnectionListener accept(Connection connection, int frameType) {
     return frameType == FrameType.PEER_HELLO
         ? new ConfirmationResponder(node, routes.stream().map(ShardRoute::getShard).toList())
-        : new ClientConnection(loop, connection, routes, lookups);
+        : new ClientConnection(loop, connection, routes, lookups, node.quotas());
   }
 
   /** Returns the cost of the lookups that have been received and not answered. Thread-safe. */

@@ -11,6 +11,7 @@ import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
+import io.lodestar.server.quota.RateLimiter;
 import io.lodestar.server.shard.ClientChannel;
 import io.lodestar.server.shard.ClientEndpoint;
 import io.lodestar.server.shard.CreditPool;
@@ -81,6 +82,11 @@ final class ShardChannel {
     }
 
     @Override
+    public @Nullable RateLimiter findWriteLimiter() {
+      return client.findLimiter(RequestKind.WRITE);
+    }
+
+    @Override
     public void send(byte[] frame, long intervalNanos) {
       long[] released = releases.toLongArray();
       releases.clear();
@@ -125,7 +131,10 @@ final class ShardChannel {
     this.priority = priority;
     shard = route.getShard();
     lookupPool = route.getLookupCredit(priority);
-    lookupCredit = lookupPool.openAccount(() -> loop.executeBeforeFlush(this::announceCredit));
+    lookupCredit =
+        lookupPool.openAccount(
+            () -> loop.executeBeforeFlush(this::announceCredit),
+            () -> client.findLimiter(RequestKind.LOOKUP));
   }
 
   ClientConnection getClient() {

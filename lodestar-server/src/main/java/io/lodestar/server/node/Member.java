@@ -34,6 +34,7 @@ final class Member {
   private final Services services;
   private final List<Shard> shards;
   private final List<NetworkThread> networkThreads;
+  private final QuotaReporter quotaReporter;
   private final HeartbeatSender heartbeats;
   private final SoleControllerVerifier soleControllerVerifier;
   private Set<Integer> lostNodes = Set.of();
@@ -55,6 +56,7 @@ final class Member {
     this.services = services;
     shards = agents.stream().map(ShardAgent::getShard).toList();
     networkThreads = startNetworkThreads(node, shards);
+    quotaReporter = new QuotaReporter(node);
     var diskConfirmer = new DiskConfirmer(node, controllerLog, shards);
     diskConfirmer.registerRpcs();
     var reporter =
@@ -164,6 +166,7 @@ final class Member {
       return;
     }
     ClusterMetadata metadata = cache.getMetadata();
+    quotaReporter.updateMetadata(metadata);
     Set<Integer> currentLostNodes = cache.getLostNodes();
     if (!currentLostNodes.equals(lostNodes)) {
       lostNodes = currentLostNodes;

@@ -32,6 +32,7 @@ import io.lodestar.server.frontend.NetworkThread;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.store.MemberRegistry;
 import io.lodestar.server.http.HttpEndpoint;
+import io.lodestar.server.quota.NodeQuotas;
 import io.lodestar.server.shard.Shard;
 import java.io.Closeable;
 import java.io.IOException;
@@ -339,7 +340,8 @@ public final class Node {
             newCache::getMetadata,
             rpcServer,
             rpcClient,
-            leaderClient);
+            leaderClient,
+            new NodeQuotas());
     new ClockSynchronizer(
             context.self().id(), loop, context.rpcClient(), context.metadata(), context.clock())
         .start(context.rpcServer());

@@ -1,6 +1,8 @@
 package io.lodestar.server.shard;
 
 import io.lodestar.core.security.Caller;
+import io.lodestar.server.quota.RateLimiter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's end of a client's connection, which a network thread owns. Used on the shard's loop.
@@ -10,6 +12,11 @@ public interface ClientChannel {
   long MIN_DELAY_NANOS = 2_000_000;
 
   Caller getCaller();
+
+  /** Returns null unless the caller has a quota of writes. */
+  default @Nullable RateLimiter findWriteLimiter() {
+    return null;
+  }
 
   /**
    * Takes over {@code frame}. It leaves with the connection's next frame that does not wait, and at

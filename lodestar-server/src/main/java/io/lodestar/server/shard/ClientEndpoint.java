@@ -36,7 +36,8 @@ public final class ClientEndpoint implements Responder {
     this.channel = channel;
     this.admission = admission;
     responses = new ResponseBuffer(loop, host, channel, responseMemory, this::writeAnnouncement);
-    writeCredit = admission.writeCredit().openAccount(responses::requestFlush);
+    writeCredit =
+        admission.writeCredit().openAccount(responses::requestFlush, channel::findWriteLimiter);
     writes = admission.scheduler().openSource(batches -> dispatcher.submitBatches(this, batches));
   }
 

@@ -11,6 +11,8 @@ import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.quota.QuotaGate;
+import io.lodestar.server.quota.RateLimiter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -18,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ public final class CreditPool {
   /** The credit of one connection. */
   public final class Account extends FairQueue.Flow {
     private final Runnable onAnnouncementDue;
+    private final QuotaGate quota;
 
     // Totals since the connection opened. Invariant: receivedBytes <= limitBytes.
     private long receivedBytes;
@@ -58,17 +62,18 @@ public final class CreditPool {
     private long lastGrantInterval;
     private boolean closed;
 
-    private Account(Runnable onAnnouncementDue) {
+    private Account(Runnable onAnnouncementDue, Supplier<@Nullable RateLimiter> limiters) {
+      quota = new QuotaGate(loop, limiters, () -> maxLimitBytes, this::addDemand);
       this.onAnnouncementDue = onAnnouncementDue;
     }
 
     /**
-     * Charges a request that has arrived, until {@link CreditPool#release}.
+     * Charges {@code count} writes or lookups that have arrived, until {@link CreditPool#release}.
      *
      * @return false if it must be refused: it exceeds the limit, or its credit was reclaimed and
      *     the pool is overcommitted by a quarter
      */
-    public boolean tryCharge(long groupId, int cost) {
+    public boolean tryCharge(long groupId, int count, int cost) {
       long coveredBytes = Math.min(cost, getGrantedBytes());
       grantedBytes -= coveredBytes;
       receivedBytes += cost;
@@ -82,6 +87,7 @@ public final class CreditPool {
         return false;
       }
       acquire(groupId, cost);
+      quota.chargeRequests(count, cost, receivedBytes);
       return true;
     }
 
@@ -101,14 +107,10 @@ public final class CreditPool {
       limitBytes += correctionBytes;
       maxLimitBytes += correctionBytes;
       lastActiveInterval = reclaimInterval;
-      if (demand != null) {
-        demand = request;
-      } else if (getGrantedBytes() >= request.minBytes()) {
+      if (demand == null && getGrantedBytes() >= request.minBytes()) {
         announce();
       } else {
-        demand = request;
-        demands.add(this, getGrantSize(request));
-        scheduleGrants();
+        quota.submitDemand(request);
       }
     }
 
@@ -135,10 +137,19 @@ public final class CreditPool {
 
     public void close() {
       closed = true;
+      quota.close();
       setGrantedBytes(0);
       accounts.remove(this);
       throttledAccounts.remove(this);
       scheduleGrants();
+    }
+
+    private void addDemand(CreditRequest request) {
+      if (demand == null) {
+        demands.add(this, getGrantSize(request));
+        scheduleGrants();
+      }
+      demand = request;
     }
 
     private long getGrantedBytes() {
@@ -174,7 +185,7 @@ public final class CreditPool {
           Math.min(capacityBytes / 4, capacityBytes - getUsedBytes())
               - grantedBytes
               + getGrantedBytes();
-      long advanceBytes = getBaseAdvanceBytes() + extraAdvanceBytes;
+      long advanceBytes = quota.limitAdvance(getBaseAdvanceBytes() + extraAdvanceBytes);
       long targetBytes = Math.min(advanceBytes, availableBytes / 2);
       if (targetBytes < advanceBytes) {
         scheduleReclaim();
@@ -257,9 +268,12 @@ public final class CreditPool {
             priority == Priority.LOW ? Integer.MAX_VALUE : partCount));
   }
 
-  /** {@code onAnnouncementDue} must lead to a call of {@link Account#writeAnnouncement}. */
-  public Account openAccount(Runnable onAnnouncementDue) {
-    var account = new Account(onAnnouncementDue);
+  /**
+   * {@code onAnnouncementDue} must lead to a call of {@link Account#writeAnnouncement}. {@code
+   * limiters} returns the current quota of the caller, if it has one.
+   */
+  public Account openAccount(Runnable onAnnouncementDue, Supplier<@Nullable RateLimiter> limiters) {
+    var account = new Account(onAnnouncementDue, limiters);
     accounts.add(account);
     return account;
   }

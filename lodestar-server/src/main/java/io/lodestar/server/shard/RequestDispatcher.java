@@ -104,7 +104,7 @@ final class RequestDispatcher {
   }
 
   private boolean chargeOrRefuse(ClientEndpoint client, WriteRequestBatch batch) {
-    if (client.getWriteCredit().tryCharge(batch.groupId(), batch.getCost())) {
+    if (client.getWriteCredit().tryCharge(batch.groupId(), batch.count(), batch.getCost())) {
       return true;
     }
     overloadRefusalCount.increment();

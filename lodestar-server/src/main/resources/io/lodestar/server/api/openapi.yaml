@@ -452,8 +452,8 @@ components:
               generation: {type: integer, format: int64}
     Error:
       description: >
-        400 invalid input, 401 not authenticated, 403 not permitted, 404 no such table, 413 too large
-        and 503 unavailable all mean that the request had no effect. After 504, or no response, a
+        400 invalid input, 401 not authenticated, 403 not permitted, 404 no such table, 413 too large,
+        429 over the quota and 503 unavailable all mean that the request had no effect. After 504, or no response, a
         write may have taken effect; repeat it with the same Idempotency-Key.
       content:
         application/json:

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
+import io.lodestar.core.admin.Quota;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.memory.MemoryBudget;
@@ -13,13 +14,16 @@ import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.LookupRequests;
+import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.ShardSwitch;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.core.security.Caller;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.clock.ClusterClock;
+import io.lodestar.server.quota.NodeQuotas;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.SliceScheduler;
 import io.lodestar.server.shard.Shard;
@@ -53,6 +57,7 @@ class ClientConnectionTest {
   private static final int BACKLOG_PING_COUNT = 128;
 
   private final MemoryBudget memory = new MemoryBudget(1 << 30);
+  private final NodeQuotas quotas = new NodeQuotas();
   private final ManualEventLoop networkLoop = createLoop();
   private final List<ManualEventLoop> shardLoops = List.of(createLoop(), createLoop());
   private final List<ShardRoute> routes = List.of(createRoute(0), createRoute(1));
@@ -212,6 +217,20 @@ class ClientConnectionTest {
     assertThat(socket.frames).isEmpty();
   }
 
+  @Test
+  void quotaThatLowersPriorityClosesConnectionAndAppliesToTheNext() {
+    quotas.updateQuotas(List.of(new Quota("job", null, null, Priority.LOW)), 1, 0);
+    socket.receivePings(0, 1, 1);
+    assertThat(socket.isClosed).isTrue();
+
+    var nextSocket = new RecordingSocket();
+    nextSocket.receivePings(0, 1, 1);
+    runAllLoops();
+    nextSocket.receiveFrame(0, createLookupFrame());
+    assertThat(nextSocket.isClosed).isFalse();
+    assertThat(routes.get(0).getLookupCredit(Priority.LOW).getUsedBytes()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 127})
   void refusesUnknownShardIndex(int shardIndex) {
@@ -283,7 +302,8 @@ class ClientConnectionTest {
     // A lookup that finds no bucket needs no prover.
     @SuppressWarnings("NullAway")
     final ClientConnection connection =
-        new ClientConnection(networkLoop, this, routes, new CachedLookups(networkLoop, null));
+        new ClientConnection(
+            networkLoop, this, routes, new CachedLookups(networkLoop, null), quotas);
 
     final List<SentFrame> frames = new ArrayList<>();
     final List<Integer> refusalShards = new ArrayList<>();
@@ -324,6 +344,11 @@ class ClientConnectionTest {
           refusalShards.add(sendingShardIndex);
         }
       }
+    }
+
+    @Override
+    public Caller getCaller() {
+      return new Caller("job", List.of());
     }
 
     @Override

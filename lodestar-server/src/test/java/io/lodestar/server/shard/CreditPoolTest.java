@@ -28,7 +28,8 @@ class CreditPoolTest {
 
   /** The client's side of one account. */
   private final class Client {
-    final CreditPool.Account account = pool.openAccount(() -> loop.execute(this::readResponse));
+    final CreditPool.Account account =
+        pool.openAccount(() -> loop.execute(this::readResponse), () -> null);
     long limitBytes;
     long consumedBytes;
     long[] fullGroupIds = {};
@@ -45,7 +46,7 @@ class CreditPoolTest {
 
     boolean sendRequest(long groupId, int cost) {
       consumedBytes += cost;
-      return account.tryCharge(groupId, cost);
+      return account.tryCharge(groupId, 1, cost);
     }
 
     void readResponse() {

@@ -27,7 +27,8 @@ abstract class BucketQueue {
   private static final int FAILURES_PER_ROUTING_REFRESH = 8;
 
   private static final String NO_RESPONSE = "no response";
-  private static final String OVERLOADED = "it is overloaded or stalled";
+  private static final String OVERLOADED =
+      "it is overloaded or stalled, or the caller exceeds its quota";
 
   private record Timeout(long millis, String reason, LodestarException exception) {}
 

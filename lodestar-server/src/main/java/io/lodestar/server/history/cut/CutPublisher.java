@@ -142,7 +142,8 @@ public final class CutPublisher {
     if (blockedGroups.isEmpty()) {
       return List.of();
     }
-    CutGroup oldest = Collections.max(blockedGroups, Comparator.comparingLong(this::getBlockedNanos));
+    CutGroup oldest =
+        Collections.max(blockedGroups, Comparator.comparingLong(this::getBlockedNanos));
     // A problem's message is shown to callers who may not know of its tables.
     String reason =
         requireNonNull(oldest.blocker).replaceAll(" of table '\\w+'|, whose coordinator .*", "");

@@ -85,6 +85,7 @@ class TransactionChecksTest {
             tablesById,
             false,
             List.of(),
+            List.of(),
             ClusterVersion.FIRST));
   }
 

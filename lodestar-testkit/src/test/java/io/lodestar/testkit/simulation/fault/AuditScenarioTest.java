@@ -127,7 +127,8 @@ class AuditScenarioTest {
             },
             context.rpcServer(),
             context.rpcClient(),
-            context.controller());
+            context.controller(),
+            context.quotas());
     var history =
         new ColdHistory(
             node.findHistory().orElseThrow().getReader(), shard.getLoop(), shard.getLoop());

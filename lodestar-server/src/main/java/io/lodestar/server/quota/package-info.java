@@ -1,0 +1,2 @@
+/** The rates and priorities to which callers are limited. See journal/quotas.md. */
+package io.lodestar.server.quota;
