@@ -41,7 +41,7 @@ One run on a busy machine: 4,000 buckets, 100,000 rows, three nodes and the clie
 
 ## What fits later
 
-A new type is one `TypeCodec` and one cell; a nested type is a sized cell. `ttl` and the erasure of a dropped column are further kinds of `SchemaChange`: merges and compactions can set its cells to null, because no reader or audit depends on them.
+A new type is one `TypeCodec` and one cell; a nested type is a sized cell. Merges and compactions can set the cells of a dropped column to null, because no reader or audit depends on them.
 
 ## What failed
 

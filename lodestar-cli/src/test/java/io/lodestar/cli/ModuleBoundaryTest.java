@@ -45,7 +45,7 @@ class ModuleBoundaryTest {
               "concurrent", "config", "clock", "context", "http", "network", "placement", "quota"),
           List.of("replication"),
           List.of("bucket", "controller", "frontend", "shard"),
-          List.of("history", "tiering", "stream", "rebuild", "audit", "transaction"),
+          List.of("history", "tiering", "stream", "rebuild", "audit", "transaction", "expiry"),
           List.of("api", "catalog", "monitoring"),
           List.of("node"));
 

@@ -22,6 +22,7 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaChange;
+import io.lodestar.core.schema.TtlOptions;
 import io.lodestar.core.security.Grant;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -313,7 +314,9 @@ public final class Admin {
 
   /**
    * Sets the named options and keeps the others. An empty value removes its option. Throws {@link
-   * UnconfirmedExpiryException} for a retention that would expire existing history.
+   * UnconfirmedExpiryException} for a retention that would expire existing history, and for a
+   * shorter {@code ttl} of a table that has been written. A change of {@code ttl} returns once
+   * every bucket has logged it.
    */
   @CanIgnoreReturnValue
   public TableInfo setTableOptions(String table, Map<String, String> options) {
@@ -325,7 +328,10 @@ public final class Admin {
     return changeOptions(table, options, /* expiryConfirmed= */ false);
   }
 
-  /** Like {@link #setTableOptions}, but a shorter retention may delete existing history. */
+  /**
+   * Like {@link #setTableOptions}, but a shorter retention or TTL may delete existing history or
+   * rows.
+   */
   @CanIgnoreReturnValue
   public TableInfo setTableOptionsAndExpireHistory(String table, Map<String, String> options) {
     return context.awaitMutation(() -> setTableOptionsAndExpireHistoryAsync(table, options));
@@ -479,22 +485,33 @@ public final class Admin {
 
   private CompletableFuture<TableInfo> changeOptions(
       String table, Map<String, String> options, boolean expiryConfirmed) {
-    String retention = options.get(RetentionOption.NAME);
-    return changeTable(
-        AdminRpcs.SET_TABLE_OPTIONS,
-        table,
-        generation ->
-            expiryConfirmed || retention == null || retention.isEmpty()
-                ? CompletableFuture.completedFuture(Empty.INSTANCE)
-                : context
-                    .openTable(table)
-                    .thenCompose(
-                        opened ->
-                            context.failOnClose(
-                                ExpiryCheck.checkRetention(
-                                    opened, retention, generation.retentionMicros()),
-                                ClientContext::newClosedException)),
-        (id, uuid, version) -> new AdminRpcs.SetTableOptions(id, table, uuid, version, options));
+    boolean needsCheck =
+        !expiryConfirmed
+            && (options.containsKey(RetentionOption.NAME) || options.containsKey(TtlOptions.TTL));
+    CompletableFuture<TableInfo> change =
+        changeTable(
+            AdminRpcs.SET_TABLE_OPTIONS,
+            table,
+            generation ->
+                !needsCheck
+                    ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                    : context
+                        .openTable(table)
+                        .thenCompose(
+                            opened ->
+                                context.failOnClose(
+                                    ExpiryCheck.checkOptions(
+                                        opened, options, generation.retentionMicros()),
+                                    ClientContext::newClosedException)),
+            (id, uuid, version) ->
+                new AdminRpcs.SetTableOptions(id, table, uuid, version, options));
+    return options.containsKey(TtlOptions.TTL)
+        ? context.failOnClose(
+            change
+                .thenApplyAsync(context::updateTableInfo, context.getLoop())
+                .thenCompose(this::awaitLogged),
+            ClientContext::newClosedDuringMutationException)
+        : change;
   }
 
   private <Q> CompletableFuture<TableInfo> changeTable(

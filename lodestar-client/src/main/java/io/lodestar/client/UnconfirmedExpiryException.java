@@ -1,6 +1,9 @@
 package io.lodestar.client;
 
-/** A refused change of a table's retention, which would or could expire existing history. */
+/**
+ * A refused change of a table's retention or TTL, which would or could expire existing history or
+ * rows.
+ */
 public final class UnconfirmedExpiryException extends LodestarException {
   private static final long serialVersionUID = 1L;
 
@@ -13,7 +16,7 @@ public final class UnconfirmedExpiryException extends LodestarException {
     this.effect = effect;
   }
 
-  /** Returns a sentence that says how much history the change expires. */
+  /** Returns a sentence that says what the change expires. */
   public String getEffect() {
     return effect;
   }

@@ -103,6 +103,7 @@ public final class BlockReader implements Closeable {
     projectedColumns.clear();
     BitSet fields = new BitSet();
     fields.set(FileLayout.TIMESTAMP_INDEX, FileLayout.PREVIOUS_OFFSET_INDEX + 1);
+    fields.set(FileLayout.EXPIRED_INDEX, newLayout.hasExpiredField());
     Schema schema = newLayout.getSchema();
     for (int column = 0, nextSlot = 0; column < schema.getColumnCount(); column++) {
       int slot = schema.isKeyColumn(column) ? -1 : nextSlot++;
@@ -140,6 +141,14 @@ public final class BlockReader implements Closeable {
     byte[] target = output.getArray();
     for (int row = startRow; row < endRow; row++) {
       target[offset + row] = TYPE_CODES[labels[operations.getContentOffset(row)]];
+    }
+    if (requireNonNull(layout).hasExpiredField()) {
+      ColumnVector expiries = scanner.readField(FileLayout.EXPIRED_INDEX);
+      for (int row = startRow; row < endRow; row++) {
+        if (!expiries.isNull(row)) {
+          target[offset + row] = ChangeType.EXPIRY_CODE;
+        }
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.lodestar.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
@@ -9,6 +11,8 @@ import io.lodestar.parquet.column.ColumnBuffer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the columns that only a changelog has: the operation, its predecessor and the old values.
@@ -18,6 +22,9 @@ final class ChangeSplitter extends RowSplitter {
   private static final byte[] LABELS = new byte[(ChangeType.values().length + 1) * Long.BYTES];
 
   private static final int[] LABEL_LENGTHS = new int[ChangeType.values().length + 1];
+
+  private static final long[] TRUE_VALUES =
+      LongStream.generate(() -> 1).limit(MAX_STAGED_COUNT).toArray();
 
   static {
     for (ChangeType type : ChangeType.values()) {
@@ -30,6 +37,7 @@ final class ChangeSplitter extends RowSplitter {
   private final ColumnBuffer operationColumn;
   private final ColumnBuffer previousOffsetColumn;
   private final ColumnBuffer maskColumn;
+  private final @Nullable ColumnBuffer expiredColumn;
   private final ColumnBuffer[] oldValueColumns;
 
   // By staged row.
@@ -42,12 +50,14 @@ final class ChangeSplitter extends RowSplitter {
   private final SlotMatrix oldSlots;
   private long insertRows;
   private long updateRows;
+  private long expiredRows;
 
   ChangeSplitter(FileLayout layout, RowGroupBuilder builder) {
     super(layout, builder);
     operationColumn = builder.getBuffer(FileLayout.OPERATION_INDEX);
     previousOffsetColumn = builder.getBuffer(FileLayout.PREVIOUS_OFFSET_INDEX);
     maskColumn = builder.getBuffer(FileLayout.CHANGED_INDEX);
+    expiredColumn = layout.hasExpiredField() ? builder.getBuffer(FileLayout.EXPIRED_INDEX) : null;
     oldValueColumns = new ColumnBuffer[layout.getSchema().getValueColumnCount()];
     Arrays.setAll(oldValueColumns, slot -> builder.getBuffer(layout.getOldValueField(slot)));
     oldSlots = new SlotMatrix(oldValueColumns.length);
@@ -83,6 +93,12 @@ final class ChangeSplitter extends RowSplitter {
       updateRows |= 1L << row;
     } else if (type == ChangeType.INSERT) {
       insertRows |= 1L << row;
+    } else if (change.isExpired()) {
+      checkArgument(
+          expiredColumn != null,
+          "offset %s is an expiry, but the file's schema has no TTL",
+          change.getOffset());
+      expiredRows |= 1L << row;
     }
     endRow();
   }
@@ -94,6 +110,10 @@ final class ChangeSplitter extends RowSplitter {
     previousOffsetColumn.addLongs(firstRow, rows & ~insertRows, previousOffsets);
     maskColumn.addBytes(firstRow, updateRows, array, maskOffsets, maskLengths);
     addSlotCells(oldValueColumns, oldSlots, firstRow, array, oldCellPositions);
+    if (expiredColumn != null) {
+      expiredColumn.addLongs(firstRow, expiredRows, TRUE_VALUES);
+    }
+    expiredRows = 0;
     insertRows = 0;
     updateRows = 0;
   }

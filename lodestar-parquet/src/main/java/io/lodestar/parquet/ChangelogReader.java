@@ -40,6 +40,7 @@ public final class ChangelogReader implements ChangeSource {
   private final IntArrayList changeOffsets = new IntArrayList();
   private final ArrayDeque<ChangeBatch> batches = new ArrayDeque<>();
   private @Nullable RowAssembler assembler;
+  private boolean hasExpiredField;
   private int nextRow;
   private int maxSchemaVersion = Integer.MAX_VALUE;
 
@@ -110,6 +111,8 @@ public final class ChangelogReader implements ChangeSource {
             : null;
     BitSet fields = new BitSet();
     fields.set(FileLayout.TIMESTAMP_INDEX, FileLayout.PREVIOUS_OFFSET_INDEX + 1);
+    hasExpiredField = layout.hasExpiredField();
+    fields.set(FileLayout.EXPIRED_INDEX, hasExpiredField);
     fields.set(FileLayout.CHANGED_INDEX, assembler.hasValueColumns());
     assembler.addRowFields(fields);
     assembler.addOldValueFields(fields);
@@ -125,6 +128,7 @@ public final class ChangelogReader implements ChangeSource {
     ColumnVector previousOffsets = scanner.readField(FileLayout.PREVIOUS_OFFSET_INDEX);
     ColumnVector masks =
         rows.hasValueColumns() ? scanner.readField(FileLayout.CHANGED_INDEX) : null;
+    ColumnVector expiries = hasExpiredField ? scanner.readField(FileLayout.EXPIRED_INDEX) : null;
     output.clear();
     changeOffsets.clear();
     // Neighboring values mostly have length prefixes of the same length.
@@ -136,7 +140,7 @@ public final class ChangelogReader implements ChangeSource {
       ChangeType type = getChangeType(operations, nextRow);
       ChangeWriter.writeHeader(
           output,
-          type,
+          expiries == null || expiries.isNull(nextRow) ? type.getCode() : ChangeType.EXPIRY_CODE,
           type == ChangeType.INSERT ? ChangeReader.NO_OFFSET : previousOffsets.getLong(nextRow));
       int position = output.reserve(rows.getMaxRowLength() + 3 * MAX_PREFIX_LENGTH);
       byte[] array = output.getArray();

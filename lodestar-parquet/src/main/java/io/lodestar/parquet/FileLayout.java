@@ -28,6 +28,9 @@ public final class FileLayout {
   /** For an update, a bitmap in which bit i is set if the i-th non-key column changed. */
   public static final FileField CHANGED = new FileField(6, "_changed", DataType.BYTES, false);
 
+  /** True for a delete by the TTL, and otherwise null. Only if {@link Schema#hasEverHadTtl}. */
+  public static final FileField EXPIRED = new FileField(8, "_expired", DataType.BOOLEAN, false);
+
   /** The prefix of the columns that hold the values which an update replaced. */
   public static final String OLD_VALUE_PREFIX = "_old_";
 
@@ -38,6 +41,7 @@ public final class FileLayout {
   static final int OPERATION_INDEX = 3;
   static final int PREVIOUS_OFFSET_INDEX = 4;
   static final int CHANGED_INDEX = 5;
+  static final int EXPIRED_INDEX = 6;
 
   /**
    * A file is full once it has this many column chunks. Each takes up to 220 bytes in the footer,
@@ -59,6 +63,9 @@ public final class FileLayout {
     this.schema = schema;
     this.isBase = isBase;
     List<FileField> allFields = new ArrayList<>(isBase ? BASE_PREFIX : CHANGELOG_PREFIX);
+    if (hasExpiredField()) {
+      allFields.add(EXPIRED);
+    }
     prefixLength = allFields.size();
     for (int column = 0; column < schema.getColumnCount(); column++) {
       allFields.add(
@@ -80,9 +87,7 @@ public final class FileLayout {
     fields = List.copyOf(allFields);
   }
 
-  /**
-   * Returns the six change fields, the table's columns, and the old values of its non-key columns.
-   */
+  /** Returns the change fields, the table's columns, and the old values of its non-key columns. */
   public static List<FileField> getChangelogFields(Schema schema) {
     return new FileLayout(schema, /* isBase= */ false).listUsedFields();
   }
@@ -98,7 +103,10 @@ public final class FileLayout {
   }
 
   static int countChangelogFields(Schema schema) {
-    return CHANGELOG_PREFIX.size() + schema.getColumnCount() + schema.getValueColumnCount();
+    return CHANGELOG_PREFIX.size()
+        + (schema.hasEverHadTtl() ? 1 : 0)
+        + schema.getColumnCount()
+        + schema.getValueColumnCount();
   }
 
   Schema getSchema() {
@@ -107,6 +115,10 @@ public final class FileLayout {
 
   boolean isBase() {
     return isBase;
+  }
+
+  boolean hasExpiredField() {
+    return !isBase && schema.hasEverHadTtl();
   }
 
   List<FileField> getFields() {

@@ -62,6 +62,7 @@ public final class Recorder implements AutoCloseable {
   private final TableProbe tableProbe;
   private final SelectionGenerator selections;
   private final RetentionProbe retentionProbe;
+  private final TtlProbe ttlProbe;
   private final HistorySampler history;
   private final TransactionRecorder transactions;
   private final ReusedNameAdmin reusedNameAdmin;
@@ -115,6 +116,7 @@ public final class Recorder implements AutoCloseable {
     http.bindToTable(longTimeoutClient.getTable().getInfo().uuid());
     history = new HistorySampler(log, longTimeoutClient.getTable(), command);
     retentionProbe = new RetentionProbe(log, servers, tableName + "_expiring", replicaCount);
+    ttlProbe = new TtlProbe(log, servers, tableName + "_ttl", replicaCount);
     transactions =
         new TransactionRecorder(
             log, client, servers, httpAddresses, tableName + "_stock", replicaCount);
@@ -173,6 +175,7 @@ public final class Recorder implements AutoCloseable {
     startLoop("new table", 2000, tableProbe::probeNextTable);
     startLoop("cli buckets", 8000, history::sampleWithCommand);
     startLoop("retention", 500, retentionProbe::writeAndSample);
+    startLoop("ttl", 200, ttlProbe::writeAndSample);
     retryUntilRecovered("first creation", reusedNameAdmin::ensureCreationApplied);
     startLoop("reused name admin", 500, reusedNameAdmin::makeNextCall);
     reusedNameClients.forEach(user -> startLoop("reused name", 400, user::useTable));
@@ -235,6 +238,7 @@ public final class Recorder implements AutoCloseable {
                     () -> client.scanRows("sql", ScanParameters.CURRENT, command::queryRows)),
             () -> retryUntilRecovered("final named reader", () -> readAsNamedReader(false)),
             () -> retryUntilRecovered("final audit", () -> command.runCommand("audit", tableName)),
+            () -> retryUntilRecovered("final expiry", ttlProbe::recordFinalChanges),
             () -> retryUntilRecovered("final tables", tableProbe::checkAbsentTables),
             () -> retryUntilRecovered("final schema", this::checkAddedColumns))
         .map(Thread.ofPlatform()::start)
@@ -266,6 +270,7 @@ public final class Recorder implements AutoCloseable {
     transactions.close();
     tableProbe.close();
     retentionProbe.close();
+    ttlProbe.close();
     reusedNameAdmin.close();
     reusedNameClients.forEach(ReusedNameClient::close);
   }

@@ -27,6 +27,11 @@ final class PrinterSink implements ResultSink, AutoCloseable {
   }
 
   @Override
+  public boolean omitsAbsentFields() {
+    return output.getFormat() == OutputOptions.Format.JSONL;
+  }
+
+  @Override
   public void begin(List<String> fieldNames) {
     printer = output.openPrinter(fieldNames);
   }

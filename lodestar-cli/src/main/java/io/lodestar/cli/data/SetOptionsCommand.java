@@ -19,10 +19,12 @@ final class SetOptionsCommand extends NamedTableSubcommand {
       index = "1..*",
       arity = "1..*",
       paramLabel = "KEY=VALUE",
-      description = "Such as retention=90d or replicas=5.")
+      description = "Such as retention=90d, ttl=15m or replicas=5.")
   Map<String, String> options = new TreeMap<>();
 
-  @Option(names = "--yes", description = "Confirms a retention that expires existing history.")
+  @Option(
+      names = "--yes",
+      description = "Confirms a retention or a TTL that expires existing history or rows.")
   boolean confirmed;
 
   @Override

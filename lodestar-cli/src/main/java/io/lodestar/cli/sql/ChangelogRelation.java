@@ -149,6 +149,8 @@ record ChangelogRelation(
       return change -> change.getType().getLabel();
     } else if (field.equals(FileLayout.PREVIOUS_OFFSET)) {
       return change -> change.getType() == ChangeType.INSERT ? null : change.getPreviousOffset();
+    } else if (field.equals(FileLayout.EXPIRED)) {
+      return change -> change.isExpired() ? true : null;
     } else if (field.equals(FileLayout.CHANGED)) {
       schema.getColumns().stream()
           .map(Column::name)

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before null for an insert
  * @param after null for a delete
+ * @param expired whether this is a delete of a row that has outlived the table's TTL
  */
 public record Change(
     int bucket,
@@ -19,7 +20,8 @@ public record Change(
     Instant timestamp,
     ChangeType type,
     @Nullable Row before,
-    @Nullable Row after) {
+    @Nullable Row after,
+    boolean expired) {
 
   /** Decodes {@code columns} of the cursor's current change. */
   public static Change copyOf(ChangeCursor cursor, int[] columns) {
@@ -30,6 +32,7 @@ public record Change(
         Timestamps.toInstant(cursor.getTimestampMicros()),
         type,
         type == ChangeType.INSERT ? null : Row.copyOf(cursor.getBefore(), columns),
-        type == ChangeType.DELETE ? null : Row.copyOf(cursor.getAfter(), columns));
+        type == ChangeType.DELETE ? null : Row.copyOf(cursor.getAfter(), columns),
+        cursor.isExpired());
   }
 }

@@ -63,7 +63,7 @@ public final class ChangeConverter {
   @CanIgnoreReturnValue
   private boolean convertChange(ChangeReader change, int slotCount, ByteWriter output) {
     byte[] array = change.getArray();
-    ChangeWriter.writeHeader(output, change.getType(), change.getPreviousOffset());
+    ChangeWriter.writeHeader(output, change.getTypeCode(), change.getPreviousOffset());
     output.writeSizedBytes(array, change.getKeyOffset(), change.getKeyLength());
     int lengthOffset = output.reserve(1);
     boolean fits = rows.convertValue(array, change.getValueOffset(), slotCount, output);

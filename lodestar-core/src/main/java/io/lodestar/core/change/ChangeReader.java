@@ -31,6 +31,7 @@ public final class ChangeReader {
   private long nextOffset;
   private long endOffset;
   private ChangeType type = ChangeType.INSERT;
+  private int typeCode;
   private long previousOffset;
   private int keyOffset;
   private int keyLength;
@@ -60,7 +61,8 @@ public final class ChangeReader {
       return false;
     }
     nextOffset++;
-    type = ChangeType.fromCode(input.readByte());
+    typeCode = input.readByte();
+    type = ChangeType.fromCode(typeCode);
     previousOffset = type == ChangeType.INSERT ? NO_OFFSET : input.readVarLong();
     keyLength = input.readVarInt();
     keyOffset = input.skip(keyLength);
@@ -89,6 +91,15 @@ public final class ChangeReader {
 
   public ChangeType getType() {
     return type;
+  }
+
+  /** Returns the stored code, which also tells an expiry from another delete. */
+  public int getTypeCode() {
+    return typeCode;
+  }
+
+  public boolean isExpired() {
+    return typeCode == ChangeType.EXPIRY_CODE;
   }
 
   /** Returns the version that this change replaces, or {@link #NO_OFFSET}. */

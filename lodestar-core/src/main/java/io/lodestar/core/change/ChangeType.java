@@ -8,6 +8,9 @@ public enum ChangeType {
   UPDATE(2),
   DELETE(3);
 
+  /** The stored code of a {@link #DELETE} of a row that has outlived its table's TTL. */
+  public static final int EXPIRY_CODE = 4;
+
   private final int code;
 
   ChangeType(int code) {
@@ -32,7 +35,7 @@ public enum ChangeType {
     return switch (code) {
       case 1 -> INSERT;
       case 2 -> UPDATE;
-      case 3 -> DELETE;
+      case 3, EXPIRY_CODE -> DELETE;
       default -> throw new MalformedDataException("unknown change type " + code);
     };
   }

@@ -14,8 +14,13 @@ public final class ChangeWriter {
 
   /** Appends the part of a change before its key. */
   public static void writeHeader(ByteWriter output, ChangeType type, long previousOffset) {
-    output.writeByte(type.getCode());
-    if (type != ChangeType.INSERT) {
+    writeHeader(output, type.getCode(), previousOffset);
+  }
+
+  /** {@code typeCode} is that of a {@link ChangeType}, or {@link ChangeType#EXPIRY_CODE}. */
+  public static void writeHeader(ByteWriter output, int typeCode, long previousOffset) {
+    output.writeByte(typeCode);
+    if (typeCode != ChangeType.INSERT.getCode()) {
       output.writeVarLong(previousOffset);
     }
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.TtlOptions;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,7 +52,13 @@ public record TableInfo(
         "initialColumnCount=%s is outside 0..%s",
         initialColumnCount,
         schema.getColumnCount());
-    options = Collections.unmodifiableMap(new TreeMap<>(options));
+    options = new TreeMap<>(options);
+    // The schema has the TTL, and a client or a bucket can learn of a schema by itself.
+    options.compute(
+        TtlOptions.TTL,
+        (option, text) ->
+            schema.getTtlMillis() == 0 ? null : TtlOptions.formatMillis(schema.getTtlMillis()));
+    options = Collections.unmodifiableMap(options);
   }
 
   /** Creates the first definition of a table. */

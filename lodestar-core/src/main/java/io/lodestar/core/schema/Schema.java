@@ -68,6 +68,7 @@ public final class Schema {
   private final Map<String, Integer> firstIndexesByFormerName;
   private final BitSet droppedColumns;
   private final List<Widening> widenings;
+  private final SchemaChange.@Nullable SetTtl lastTtl;
   private final int[] references;
   private final int[] keyColumns;
   private final int[] valueColumns;
@@ -129,6 +130,7 @@ public final class Schema {
     firstIndexesByFormerName = editor.firstIndexesByFormerName;
     droppedColumns = editor.droppedColumns;
     widenings = List.copyOf(editor.widenings);
+    lastTtl = editor.lastTtl;
     references = IntStream.range(0, indexedColumns.size()).toArray();
     widenings.forEach(widening -> references[widening.column()] = widening.index());
     keyColumns = editor.keyColumns;
@@ -237,6 +239,16 @@ public final class Schema {
   public boolean isTableRenamedAfter(int version) {
     int index = definition.changes().lastIndexOf(new SchemaChange.TableRenamed());
     return index >= 0 && definition.columns().size() + index >= version;
+  }
+
+  /** Returns the time after its last write at which a row expires, or 0 for never. */
+  public long getTtlMillis() {
+    return lastTtl == null ? 0 : lastTtl.millis();
+  }
+
+  /** Returns whether the table has or had a TTL, so that its changes can include expiries. */
+  public boolean hasEverHadTtl() {
+    return lastTtl != null;
   }
 
   /** Returns the last version before any column was dropped, renamed or widened. */

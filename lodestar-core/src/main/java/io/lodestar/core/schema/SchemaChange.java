@@ -75,6 +75,21 @@ public sealed interface SchemaChange {
     }
   }
 
+  /**
+   * Sets the time after its last write at which a row expires, or removes that with 0. It follows
+   * from the table option {@code ttl}.
+   */
+  record SetTtl(long millis) implements SchemaChange {
+    public SetTtl {
+      checkArgument(millis >= 0, "millis=%s is negative", millis);
+    }
+
+    @Override
+    public String toString() {
+      return "_ttl " + millis;
+    }
+  }
+
   @JsonValue
   @Override
   String toString();
@@ -89,6 +104,7 @@ public sealed interface SchemaChange {
       case "_rename" ->
           new RenameColumns(Splitter.on(' ').withKeyValueSeparator('=').split(arguments));
       case "_table_renamed" -> new TableRenamed();
+      case "_ttl" -> new SetTtl(Long.parseLong(arguments));
       case "_widen" -> {
         Column column = Column.parse(arguments);
         yield new WidenColumn(column.name(), column.type());

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Applies {@link SchemaChange}s in order, and refuses those that are impossible. */
 final class SchemaEditor {
@@ -30,6 +31,7 @@ final class SchemaEditor {
   final BitSet droppedColumns = new BitSet();
   final List<Schema.Widening> widenings = new ArrayList<>();
   final int[] keyColumns;
+  SchemaChange.@Nullable SetTtl lastTtl;
 
   /** SQL engines ignore letter case, so names that differ only in case would collide there. */
   private final Set<String> foldedNames = new HashSet<>();
@@ -63,6 +65,8 @@ final class SchemaEditor {
       renameColumns(renaming.newNamesByName());
     } else if (change instanceof SchemaChange.WidenColumn widening) {
       widenColumn(widening.name(), widening.type());
+    } else if (change instanceof SchemaChange.SetTtl ttl) {
+      lastTtl = ttl;
     }
     columns.add(PLACEHOLDER);
   }

@@ -73,6 +73,11 @@ public final class BatchCursor implements ChangeCursor {
   }
 
   @Override
+  public boolean isExpired() {
+    return reader.isExpired();
+  }
+
+  @Override
   public long getPreviousOffset() {
     return reader.getPreviousOffset();
   }

@@ -210,6 +210,11 @@ public final class BlockCursor implements ChangeCursor {
   }
 
   @Override
+  public boolean isExpired() {
+    return array[changeIndex] == ChangeType.EXPIRY_CODE;
+  }
+
+  @Override
   public long getPreviousOffset() {
     return getType() == ChangeType.INSERT
         ? ChangeReader.NO_OFFSET

@@ -119,7 +119,7 @@ public final class BlockEncoder {
 
   private void addChange(long timestampMicros) {
     ChangeType type = change.getType();
-    types.writeByte(type.getCode());
+    types.writeByte(change.getTypeCode());
     timestamps.writeLong(timestampMicros);
     distances.writeLong(
         type == ChangeType.INSERT ? 0 : change.getOffset() - change.getPreviousOffset());

@@ -73,16 +73,12 @@ public final class ChangeBatches {
         row.copyCell(schema.getValueColumn(slot), value);
       }
     }
-    ChangeWriter.writeChange(
+    ChangeWriter.writeHeader(
         output,
-        type,
-        cursor.getPreviousOffset(),
-        key.getArray(),
-        0,
-        key.getLength(),
-        value.getArray(),
-        0,
-        value.getLength());
+        cursor.isExpired() ? ChangeType.EXPIRY_CODE : type.getCode(),
+        cursor.getPreviousOffset());
+    output.writeSizedBytes(key.getArray(), 0, key.getLength());
+    output.writeSizedBytes(value.getArray(), 0, value.getLength());
     if (type == ChangeType.UPDATE) {
       ChangeWriter.writeUndo(output, cursor.getBefore(), row);
     }

@@ -27,6 +27,9 @@ public interface ChangeCursor {
 
   ChangeType getType();
 
+  /** Returns whether this is a delete of a row that has outlived the table's TTL. */
+  boolean isExpired();
+
   /** Returns the version that this change replaces, or {@link ChangeReader#NO_OFFSET}. */
   long getPreviousOffset();
 

@@ -66,6 +66,11 @@ public final class SelectionCursor implements ChangeCursor {
   }
 
   @Override
+  public boolean isExpired() {
+    return source.isExpired();
+  }
+
+  @Override
   public long getPreviousOffset() {
     return source.getPreviousOffset();
   }

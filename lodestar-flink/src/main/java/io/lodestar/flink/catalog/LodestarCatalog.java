@@ -11,6 +11,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaChange;
+import io.lodestar.core.schema.TtlOptions;
 import io.lodestar.flink.ClusterAddress;
 import io.lodestar.flink.TypeMapping;
 import io.lodestar.flink.table.ConnectorOptions;
@@ -186,10 +187,10 @@ final class LodestarCatalog extends TableOnlyCatalog {
     }
     if (changes.size() == 1
         && changes.get(0) instanceof TableChange.SetOption option
-        && option.getKey().equals(REPLICAS_OPTION)) {
+        && List.of(REPLICAS_OPTION, TtlOptions.TTL, TtlOptions.RATE).contains(option.getKey())) {
       getClient()
           .getAdmin()
-          .setTableOptions(path.getObjectName(), Map.of(REPLICAS_OPTION, option.getValue()));
+          .setTableOptions(path.getObjectName(), Map.of(option.getKey(), option.getValue()));
       return;
     }
     List<SchemaChange> schemaChanges =
@@ -232,7 +233,7 @@ final class LodestarCatalog extends TableOnlyCatalog {
       }
     }
     throw newUnsupportedException(
-        "changes to a table other than appending, dropping, renaming and widening columns, and setting 'replicas'");
+        "changes to a table other than appending, dropping, renaming and widening columns, and setting 'replicas', 'ttl' or 'ttl-rate'");
   }
 
   private Optional<Schema> findSchema(ObjectPath path) {

@@ -98,7 +98,7 @@ public record RetractionFlow(TrackedColumns volatileColumns, boolean followsLook
     if (!isStable) {
       throw new UnsupportedPlanException(
           ("%s depends on a value that differs between a row and its retraction: the current time, a random number, a"
-                  + " nondeterministic function, a looked-up column, or the metadata 'offset' or 'timestamp'. Updated and deleted"
+                  + " nondeterministic function, a looked-up column, or the metadata 'offset', 'timestamp' or 'expired'. Updated and deleted"
                   + " rows would stay in the result. Use a column of the table or a hash of its key, or filter when you read"
                   + " the result. %s")
               .formatted(consumer, INSERT_ONLY_ADVICE));

@@ -182,7 +182,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
               codec.decodeRow(rows.getRowReader(), RowKind.INSERT),
               rows.getBucket(),
               rows.getVersion(),
-              rows.getTimestampMicros());
+              rows.getTimestampMicros(),
+              /* isExpired= */ false);
       batch.addElement(
           new Element(
               rows.getBucket(),
@@ -248,21 +249,25 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
               offset,
               change.getPreviousOffset(),
               micros / 1000,
-              before == null ? null : appendMetadata(before, bucket, offset, micros),
-              appendMetadata(row, bucket, offset, micros)));
+              before == null
+                  ? null
+                  : appendMetadata(before, bucket, offset, micros, /* isExpired= */ false),
+              appendMetadata(row, bucket, offset, micros, change.isExpired())));
     }
     if (catchUp != null && catchUp.tryEndRound(stream)) {
       batch.endRound();
     }
   }
 
-  private RowData appendMetadata(RowData row, int bucket, long offset, long timestampMicros) {
+  private RowData appendMetadata(
+      RowData row, int bucket, long offset, long timestampMicros, boolean isExpired) {
     if (metadata.isEmpty()) {
       return row;
     }
     var values = new GenericRowData(metadata.size());
     for (int field = 0; field < metadata.size(); field++) {
-      values.setField(field, metadata.get(field).getValue(bucket, offset, timestampMicros));
+      values.setField(
+          field, metadata.get(field).getValue(bucket, offset, timestampMicros, isExpired));
     }
     return new JoinedRowData(row.getRowKind(), row, values);
   }

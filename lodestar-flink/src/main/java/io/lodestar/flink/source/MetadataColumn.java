@@ -10,7 +10,10 @@ import org.apache.flink.table.types.DataType;
 public enum MetadataColumn {
   TIMESTAMP,
   BUCKET,
-  OFFSET;
+  OFFSET,
+
+  /** Whether the change is a delete of a row that has outlived the table's TTL. */
+  EXPIRED;
 
   /** Returns the key in {@code METADATA FROM 'key'}. */
   public String getKey() {
@@ -26,14 +29,16 @@ public enum MetadataColumn {
       case TIMESTAMP -> DataTypes.TIMESTAMP_LTZ(6).notNull();
       case BUCKET -> DataTypes.INT().notNull();
       case OFFSET -> DataTypes.BIGINT().notNull();
+      case EXPIRED -> DataTypes.BOOLEAN().notNull();
     };
   }
 
-  Object getValue(int bucket, long offset, long timestampMicros) {
+  Object getValue(int bucket, long offset, long timestampMicros, boolean isExpired) {
     return switch (this) {
       case TIMESTAMP -> TimestampData.fromInstant(Timestamps.toInstant(timestampMicros));
       case BUCKET -> bucket;
       case OFFSET -> offset;
+      case EXPIRED -> isExpired;
     };
   }
 }

@@ -33,9 +33,12 @@ final class IndexScanSource implements ScanSource {
   }
 
   RowCursor openRows(Schema schema, List<VersionRange> ranges) {
+    return openRows(RowSelection.selectAll(schema), ranges);
+  }
+
+  RowCursor openRows(RowSelection selection, List<VersionRange> ranges) {
     ranges.forEach(range -> index.checkReadable(range.bucket(), range.endOffset()));
-    return new AsOfReader(
-        index.createOpener(), RowSelection.selectAll(schema), ranges, this, ScanMemory.DEFAULT);
+    return new AsOfReader(index.createOpener(), selection, ranges, this, ScanMemory.DEFAULT);
   }
 
   @Override

@@ -18,8 +18,10 @@ import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.FileOpener;
 import io.lodestar.parquet.FileSlice;
 import io.lodestar.parquet.RowCursor;
+import io.lodestar.parquet.RowSelection;
 import io.lodestar.parquet.SliceOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -176,6 +178,14 @@ public final class RangeIndex {
 
   public RowCursor openRows(Schema schema, VersionRange range) {
     return new IndexScanSource(this, new BaseFallback()).openRows(schema, List.of(range));
+  }
+
+  /** Like {@link #openRows(Schema, VersionRange)}, but reads only the key columns. */
+  public RowCursor openKeys(Schema schema, VersionRange range) {
+    var columns = new BitSet();
+    schema.getPrimaryKey().forEach(name -> columns.set(schema.getColumnIndex(name)));
+    return new IndexScanSource(this, new BaseFallback())
+        .openRows(new RowSelection(schema, columns, List.of()), List.of(range));
   }
 
   /** Returns about how many rows of a base and changes a cursor over {@code range} examines. */

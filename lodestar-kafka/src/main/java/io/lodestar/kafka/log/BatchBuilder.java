@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -19,6 +20,10 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  * buffers for each open batch, and thousands of partitions have one at a time.
  */
 final class BatchBuilder {
+  /** A header's key and value, each after its length as a zigzag varint. */
+  private static final byte[] EXPIRED_HEADER =
+      "\016expired\010true".getBytes(StandardCharsets.US_ASCII);
+
   private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
   /** Starting a compressor costs more than sending fewer bytes than this. */
@@ -59,7 +64,8 @@ final class BatchBuilder {
     long timestampDelta = timestampMillis - firstTimestampMillis;
     int bodyBytes =
         DefaultRecord.sizeOfBodyInBytes(
-            recordCount, timestampDelta, keyLength, valueLengthOrNull, Record.EMPTY_HEADERS);
+                recordCount, timestampDelta, keyLength, valueLengthOrNull, Record.EMPTY_HEADERS)
+            + (json.isExpired() ? EXPIRED_HEADER.length : 0);
     int recordBytes = ByteUtils.sizeOfVarint(bodyBytes) + bodyBytes;
     if (records.remaining() < recordBytes) {
       records.ensureRemaining(Math.max(recordBytes, records.position()));
@@ -73,7 +79,10 @@ final class BatchBuilder {
     buffer.put(json.getArray(), 0, keyLength);
     ByteUtils.writeVarint(valueLengthOrNull, buffer);
     buffer.put(json.getArray(), keyLength, valueLength);
-    ByteUtils.writeVarint(0, buffer); // Header count.
+    ByteUtils.writeVarint(json.isExpired() ? 1 : 0, buffer); // Header count.
+    if (json.isExpired()) {
+      buffer.put(EXPIRED_HEADER);
+    }
     maxTimestampMillis = Math.max(maxTimestampMillis, timestampMillis);
   }
 

@@ -23,6 +23,7 @@ final class RecordJson {
   private static final byte[] INSERT = encodeText("},\"op\":\"c\",\"ts_ms\":");
   private static final byte[] UPDATE = encodeText("},\"op\":\"u\",\"ts_ms\":");
   private static final byte[] DELETE = encodeText("},\"op\":\"d\",\"ts_ms\":");
+  private static final byte[] EXPIRED = encodeText(",\"expired\":true");
   private static final byte[] MICROS = encodeText(",\"ts_us\":");
 
   /** {@code prefix} has all that precedes the value: a brace or comma, the name and a colon. */
@@ -36,6 +37,7 @@ final class RecordJson {
   private Field[] keyFields = {};
   private Field[] rowFields = {};
   private int keyLength;
+  private boolean isExpired;
 
   RecordJson(TopicName topic) {
     hasEnvelopes = topic.hasEnvelopes();
@@ -50,6 +52,10 @@ final class RecordJson {
     return keyLength;
   }
 
+  boolean isExpired() {
+    return isExpired;
+  }
+
   /** Returns 0 for a tombstone. */
   int getValueLength() {
     return output.getLength() - keyLength;
@@ -58,6 +64,7 @@ final class RecordJson {
   void writeChange(ChangeCursor change) {
     output.clearAndTrim(MAX_RETAINED_BYTES);
     boolean isDelete = change.getType() == ChangeType.DELETE;
+    isExpired = isDelete && change.isExpired();
     RowReader row = isDelete ? change.getBefore() : change.getAfter();
     updateSchema(row.getSchema());
     writeFields(row, keyFields);
@@ -109,6 +116,9 @@ final class RecordJson {
     cells.writeNumber(timestampMillis);
     output.writeBytes(MICROS);
     cells.writeNumber(change.getTimestampMicros());
+    if (isExpired) {
+      output.writeBytes(EXPIRED);
+    }
     output.writeByte('}');
   }
 

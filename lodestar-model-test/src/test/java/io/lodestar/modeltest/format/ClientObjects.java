@@ -38,7 +38,8 @@ public final class ClientObjects {
         change.timestamp(),
         change.type().getLabel(),
         toModelRow(change.before()),
-        toModelRow(change.after()));
+        toModelRow(change.after()),
+        change.expired());
   }
 
   public static Comparison.Operator toClientOperator(FilterTerm term) {

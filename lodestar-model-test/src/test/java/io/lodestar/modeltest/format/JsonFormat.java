@@ -80,7 +80,8 @@ public final class JsonFormat {
         Instant.parse(json.required("timestamp").textValue()),
         json.required("op").textValue(),
         parseRow(json.required("before"), columns),
-        parseRow(json.required("after"), columns));
+        parseRow(json.required("after"), columns),
+        json.path("expired").booleanValue());
   }
 
   public static Outcome parseOutcome(JsonNode json) {

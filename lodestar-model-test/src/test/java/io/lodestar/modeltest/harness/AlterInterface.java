@@ -32,6 +32,15 @@ final class AlterInterface {
         Map.of("replicas", count));
   }
 
+  static void submitTtl(RandomTable table, Random random, String ttl) {
+    submitChange(
+        table,
+        random,
+        admin -> admin.setTableOptionsAndExpireHistory(table.name(), Map.of("ttl", ttl)),
+        List.of("table", "set", table.name(), "ttl=" + ttl, "--yes"),
+        Map.of("ttl", ttl, "confirm", true));
+  }
+
   static void submitName(RandomTable table, Random random, String newName) {
     submitChange(
         table,

@@ -142,7 +142,13 @@ public record RandomTable(
   public RandomTable renameTable(Random random) {
     String newName = "Renamed_" + seed + "_" + random.nextInt(Integer.MAX_VALUE);
     AlterInterface.submitName(this, random, newName);
+    model.renameTable();
     return new RandomTable(cluster, seed, newName, model, operations, schemaChanges, handles);
+  }
+
+  public void setTtl(Random random, String ttl) {
+    AlterInterface.submitTtl(this, random, ttl);
+    model.setTtl(ttl);
   }
 
   /** Sets a short retention until the existing changes have expired. */

@@ -11,10 +11,21 @@ public record ModelChange(
     Instant timestamp,
     String op,
     Map<String, Object> before,
-    Map<String, Object> after) {
+    Map<String, Object> after,
+    boolean expired) {
   public static final String INSERT = "insert";
   public static final String UPDATE = "update";
   public static final String DELETE = "delete";
+
+  public ModelChange(
+      int bucket,
+      long offset,
+      Instant timestamp,
+      String op,
+      Map<String, Object> before,
+      Map<String, Object> after) {
+    this(bucket, offset, timestamp, op, before, after, /* expired= */ false);
+  }
 
   /** Returns the after-image or, for a delete, the deleted row. */
   public Map<String, Object> getRow() {
@@ -31,12 +42,13 @@ public record ModelChange(
                     change.timestamp,
                     change.op,
                     ModelRows.projectRow(change.before, columns),
-                    ModelRows.projectRow(change.after, columns)))
+                    ModelRows.projectRow(change.after, columns),
+                    change.expired))
         .toList();
   }
 
   ModelChange withTimestamp(Instant time) {
-    return new ModelChange(bucket, offset, time, op, before, after);
+    return new ModelChange(bucket, offset, time, op, before, after, expired);
   }
 
   ModelChange toInsert() {

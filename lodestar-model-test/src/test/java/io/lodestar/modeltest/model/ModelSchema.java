@@ -55,6 +55,15 @@ public record ModelSchema(
         Stream.concat(slotNames.stream(), Stream.of(column.name())).toList());
   }
 
+  ModelSchema withUnusedSlot() {
+    return new ModelSchema(
+        columns,
+        primaryKey,
+        bucketKeyLength,
+        bucketCount,
+        Stream.concat(slotNames.stream(), Stream.of("")).toList());
+  }
+
   ModelSchema withAlteration(Alteration alteration) {
     List<String> newSlotNames = new ArrayList<>(slotNames);
     for (ModelColumn column : getValueColumns()) {

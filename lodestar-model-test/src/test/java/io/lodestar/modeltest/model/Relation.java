@@ -55,6 +55,9 @@ public record Relation(
             ModelColumn.of("_op", ValueKind.STRING),
             ModelColumn.of("_previous_offset", ValueKind.BIGINT),
             CHANGED));
+    if (model.hasEverHadTtl()) {
+      columns.add(ModelColumn.of("_expired", ValueKind.BOOLEAN));
+    }
     columns.addAll(schema.columns());
     valueColumns.forEach(column -> columns.add(column.withName("_old_" + column.name())));
 
@@ -67,6 +70,7 @@ public record Relation(
       if (change.offset() >= startOffsets.get(change.bucket())) {
         Map<String, Object> row = toPositionedRow(change);
         row.put("_op", change.op());
+        row.put("_expired", change.expired() ? true : null);
         row.put("_previous_offset", previousOffset);
         if (change.op().equals(ModelChange.UPDATE)) {
           putOldValues(row, schema.slotNames(), change);

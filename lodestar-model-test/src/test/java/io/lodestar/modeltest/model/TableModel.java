@@ -17,6 +17,8 @@ public final class TableModel {
   private final List<List<ModelChange>> logs = new ArrayList<>();
   private final Map<Map<String, Object>, ModelChange> lastChanges = new HashMap<>();
   private ModelSchema schema;
+  private String ttl = "forever";
+  private boolean hasEverHadTtl;
   private Map<Integer, Long> earliestOffsets;
   private Map<Integer, Long> tieredOffsets;
 
@@ -35,6 +37,36 @@ public final class TableModel {
     schema = schema.withColumn(column);
   }
 
+  public void renameTable() {
+    schema = schema.withUnusedSlot();
+  }
+
+  public void setTtl(String newTtl) {
+    if (!newTtl.equals(ttl)) {
+      schema = schema.withUnusedSlot();
+      ttl = newTtl;
+      hasEverHadTtl = true;
+    }
+  }
+
+  public boolean hasEverHadTtl() {
+    return hasEverHadTtl;
+  }
+
+  public void expireRow(Map<String, Object> key, Instant timestamp) {
+    ModelChange last = findCurrent(key);
+    checkState(last != null, "key %s has no row that could expire", key);
+    appendChange(
+        new ModelChange(
+            last.bucket(),
+            logs.get(last.bucket()).size(),
+            timestamp,
+            ModelChange.DELETE,
+            last.after(),
+            null,
+            /* expired= */ true));
+  }
+
   public void alterColumns(Alteration alteration) {
     List<ModelChange> changes = listChangesBelow(getEndOffsets());
     schema = schema.withAlteration(alteration);
@@ -48,7 +80,8 @@ public final class TableModel {
               change.timestamp(),
               change.op(),
               alteration.alterRow(change.before()),
-              alteration.alterRow(change.after())));
+              alteration.alterRow(change.after()),
+              change.expired()));
     }
   }
 
@@ -144,6 +177,8 @@ public final class TableModel {
     listChangesBelow(endOffsets).forEach(copy::appendChange);
     copy.expireChangesBelow(earliestOffsets);
     copy.markAllTiered();
+    copy.ttl = ttl;
+    copy.hasEverHadTtl = hasEverHadTtl;
     return copy;
   }
 

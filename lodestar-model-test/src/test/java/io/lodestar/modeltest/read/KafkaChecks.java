@@ -17,6 +17,7 @@ import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelRows;
 import io.lodestar.modeltest.model.TableModel;
 import java.io.Closeable;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Kafka's Java consumer on either topic, through one gateway that outlives the nodes' restarts. */
@@ -117,7 +119,8 @@ public final class KafkaChecks implements Closeable {
           Instant.ofEpochMilli(record.timestamp()),
           "",
           key,
-          value == null ? null : JsonFormat.parseRow(value, table.getColumns()));
+          value == null ? null : JsonFormat.parseRow(value, table.getColumns()),
+          hasExpiredHeader(record));
     }
     var change =
         new ModelChange(
@@ -126,7 +129,9 @@ public final class KafkaChecks implements Closeable {
             Instant.EPOCH.plus(value.required("ts_us").longValue(), ChronoUnit.MICROS),
             OPERATIONS.get(value.required("op").textValue()),
             JsonFormat.parseRow(value.required("before"), table.getColumns()),
-            JsonFormat.parseRow(value.required("after"), table.getColumns()));
+            JsonFormat.parseRow(value.required("after"), table.getColumns()),
+            value.path("expired").booleanValue());
+    assertThat(hasExpiredHeader(record)).isEqualTo(change.expired());
     assertThat(key).isEqualTo(ModelRows.projectRow(change.getRow(), keyColumns));
     assertThat(record.timestamp()).isEqualTo(change.timestamp().toEpochMilli());
     return change;
@@ -140,7 +145,13 @@ public final class KafkaChecks implements Closeable {
         change.timestamp().truncatedTo(ChronoUnit.MILLIS),
         "",
         ModelRows.projectRow(change.getRow(), keyColumns),
-        change.after());
+        change.after(),
+        change.expired());
+  }
+
+  private static boolean hasExpiredHeader(ConsumerRecord<String, String> record) {
+    Header header = record.headers().lastHeader("expired");
+    return header != null && new String(header.value(), StandardCharsets.UTF_8).equals("true");
   }
 
   private static Map<Integer, Long> mapToBuckets(Map<TopicPartition, Long> offsets) {

@@ -103,7 +103,8 @@ enum StreamReadMode {
               ModelValues.toInstant(block.getTimestampMicros()),
               type.getLabel(),
               type == ChangeType.INSERT ? null : befores.getOrDefault(index, Map.of()),
-              type == ChangeType.DELETE ? null : afters.getOrDefault(index, Map.of())));
+              type == ChangeType.DELETE ? null : afters.getOrDefault(index, Map.of()),
+              block.isExpired()));
     }
   }
 }

@@ -39,6 +39,11 @@ public final class RandomWriter {
         if (drawChance(random, 0.25)) {
           table.changeSchema(random);
         }
+        // Most tables never have a TTL, since their files have another layout.
+        if (table.seed() % 3 == 1 && round == 1 && random.nextBoolean()) {
+          RowExpiry.expireAllRows(table, random);
+          follower.verifyNewChanges("the expiry");
+        }
         follower.verifyNewChanges(writeRound(table, random));
       }
     }

@@ -278,6 +278,14 @@ public final class Bucket implements StateMachine {
     return leader == null ? null : leader.findTransactions();
   }
 
+  /** Returns null unless the table has had a TTL, and this replica leads and accepts writes. */
+  public @Nullable RowExpirer findRowExpirer() {
+    BucketLeader leader = table.schema().hasEverHadTtl() ? findLeader() : null;
+    return leader == null || dropped || !isReady() || historyGuard.findWriteRefusal() != null
+        ? null
+        : leader.openRowExpirer();
+  }
+
   public TransactionTable getTransactionTable() {
     return state.getTransactions();
   }

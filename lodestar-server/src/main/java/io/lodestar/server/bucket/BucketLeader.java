@@ -75,6 +75,9 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   /** Null until this leader meets a transaction. */
   private @Nullable TransactionAdapter adapter;
 
+  /** Null unless the table has had a TTL. */
+  private @Nullable RowExpirer expirer;
+
   private Evaluator.Target target;
   private Evaluator evaluator;
   private final int initialColumnCount;
@@ -129,6 +132,13 @@ final class BucketLeader implements Proposer.RequestBatchListener {
 
   Evaluator getEvaluator() {
     return evaluator;
+  }
+
+  RowExpirer openRowExpirer() {
+    if (expirer == null) {
+      expirer = new RowExpirer(this, context.loop(), state, entry, proposer, loader);
+    }
+    return expirer;
   }
 
   LeaderTransactions openTransactions() {
@@ -333,11 +343,16 @@ final class BucketLeader implements Proposer.RequestBatchListener {
   }
 
   private boolean hasWork() {
-    return !queue.isEmpty() || (adapter != null && adapter.getTransactions().needsEntry());
+    return !queue.isEmpty()
+        || (adapter != null && adapter.getTransactions().needsEntry())
+        || (expirer != null && expirer.needsEntry());
   }
 
   private void abandonQueue() {
     expiry.close();
+    if (expirer != null) {
+      expirer.close();
+    }
     if (adapter != null) {
       adapter.abandonRequests();
     }
@@ -387,6 +402,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
     }
     rowWait.update(outcome == Outcome.AWAITS_ROW, nowNanos);
     writerFence.logChanges();
+    hasMoreParts |= expirer != null && expirer.fillEntry(target);
     if (!hasWork()) {
       loader.discardLoadedRows();
     } else {

@@ -21,6 +21,7 @@ import io.lodestar.server.bucket.log.EpochStart;
 import io.lodestar.server.bucket.log.LogPosition;
 import io.lodestar.server.bucket.session.SessionTable;
 import io.lodestar.server.bucket.transaction.TransactionTable;
+import io.lodestar.server.bucket.ttl.AgeLog;
 import io.lodestar.server.bucket.writer.WriterTable;
 import java.util.List;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ final class LogState {
   private final TimeState times = new TimeState();
   private final WriterTable writers = new WriterTable();
   private final TransactionTable transactions = new TransactionTable();
+  private final AgeLog ages = new AgeLog();
 
   /** In the order of their snapshots. {@link #readManifest} relies on the first. */
   private final List<BucketStateModule> modules;
@@ -67,7 +69,7 @@ final class LogState {
     this.position = position;
     keys = new IdempotencyTable(keyBlocks);
     sessions = new SessionTable(keys.getLegacyReader());
-    modules = List.of(keys, schema, epochs, sessions, drop, times, writers, transactions);
+    modules = List.of(keys, schema, epochs, sessions, drop, times, writers, transactions, ages);
     for (BucketStateModule module : modules) {
       for (int kind : module.getRecordKinds()) {
         checkState(modulesByRecordKind[kind] == null, "record kind %s has two modules", kind);
@@ -107,6 +109,10 @@ final class LogState {
 
   TransactionTable getTransactions() {
     return transactions;
+  }
+
+  AgeLog getAges() {
+    return ages;
   }
 
   IdempotencyTable getKeys() {

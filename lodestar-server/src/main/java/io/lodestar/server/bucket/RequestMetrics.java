@@ -60,6 +60,7 @@ public final class RequestMetrics {
   private final Int2ObjectOpenHashMap<Histogram> latenciesByTable = new Int2ObjectOpenHashMap<>();
   private final long[] stageNanos = new long[STAGES.size()];
   private long expiredCount;
+  private long expiredRowCount;
 
   void countOperations(long groupId, int operationCount) {
     countsByTable.addTo(GroupIds.getTableId(groupId), operationCount);
@@ -74,6 +75,15 @@ public final class RequestMetrics {
     for (RequestStage stage : STAGES) {
       stageNanos[stage.ordinal()] += trace.getNanos(stage);
     }
+  }
+
+  /** Counts the deletes that a TTL has caused. */
+  public void countExpiredRows(int rowCount) {
+    expiredRowCount += rowCount;
+  }
+
+  public long getExpiredRowCount() {
+    return expiredRowCount;
   }
 
   void countExpiry() {

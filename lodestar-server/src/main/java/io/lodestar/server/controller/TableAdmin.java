@@ -20,6 +20,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.SchemaChange;
+import io.lodestar.core.schema.TtlOptions;
 import io.lodestar.server.placement.TablePlanner;
 import java.util.Collection;
 import java.util.List;
@@ -60,6 +61,8 @@ final class TableAdmin {
         value -> {
           var _ = MinClientVersionOption.parseVersion(value);
         });
+    optionValidators.put(TtlOptions.TTL, TtlOptions::parseMillis);
+    optionValidators.put(TtlOptions.RATE, TtlOptions::parseRate);
     modules.forEach(module -> optionValidators.putAll(module.getTableOptions()));
   }
 
@@ -142,6 +145,11 @@ final class TableAdmin {
 
   CompletableFuture<TableInfo> alterColumns(AdminRpcs.AlterColumns request) {
     checkArgument(request.change() != null, "the request has no change");
+    checkArgument(
+        !(request.change() instanceof SchemaChange.SetTtl
+            || request.change() instanceof SchemaChange.TableRenamed),
+        "'%s' changes no column; set the option ttl, or rename the table",
+        request.change());
     boolean isAddition = request.change() instanceof SchemaChange.AddColumn;
     boolean isSchemaKnown =
         !isAddition
@@ -234,7 +242,12 @@ final class TableAdmin {
           }
           return replicaCount == null ? table : table.withReplicaCount(replicaCount);
         },
-        table -> table.withOptions(mergeOptions(table.options(), changes)));
+        table -> {
+          Map<String, String> options = mergeOptions(table.options(), changes);
+          return table
+              .withSchema(TtlOptions.applyTtl(table.schema(), options.get(TtlOptions.TTL)))
+              .withOptions(options);
+        });
   }
 
   private static int parseReplicaCount(@Nullable String text) {
@@ -326,7 +339,7 @@ final class TableAdmin {
                 metadata.lastTableId() + 1,
                 request.requestId(),
                 request.table(),
-                request.schema(),
+                TtlOptions.applyTtl(request.schema(), options.get(TtlOptions.TTL)),
                 request.bucketCount(),
                 request.replicaCount(),
                 options)

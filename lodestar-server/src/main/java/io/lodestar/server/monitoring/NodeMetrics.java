@@ -81,6 +81,14 @@ final class NodeMetrics {
         "Writes and lookups that reached their deadlines in a queue.",
         ShardSample::expiredRequestCount);
     addCounter(
+        "expired_rows",
+        "Rows that this node's leaders have deleted for a TTL.",
+        ShardSample::expiredRowCount);
+    addGauge(
+        "expiry_delay_seconds",
+        "The longest time for which an expired row has been waiting for its delete.",
+        shards.stream().mapToLong(ShardSample::expiryDelayMillis).max().orElse(0) / 1e3);
+    addCounter(
         "elections",
         "Times that this node has become the leader of a bucket.",
         ShardSample::electionCount);

@@ -25,6 +25,8 @@ record ShardSample(
     Map<RequestStage, Long> lookupStageNanos,
     long overloadRefusalCount,
     long expiredRequestCount,
+    long expiredRowCount,
+    long expiryDelayMillis,
     long electionCount,
     int replicaCount,
     int leaderlessCount,

@@ -6,6 +6,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.RowExpirer;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.monitoring.ShardSample.BucketSample;
 import io.lodestar.server.shard.Shard;
@@ -78,6 +79,12 @@ final class ShardSampler {
             : BucketSample.UNKNOWN);
   }
 
+  private static long getExpiryDelayMillis(Bucket bucket) {
+    RowExpirer expirer = bucket.findRowExpirer();
+    RowExpirer.DueRange range = expirer == null ? null : expirer.findDueRange();
+    return range == null ? 0 : range.overdueMillis();
+  }
+
   /** Only a leader knows that there is no change after those that it has applied. */
   private static boolean isLagKnown(Bucket bucket) {
     return bucket.getChangelog().getTieredOffset() < bucket.getEndOffset()
@@ -96,6 +103,8 @@ final class ShardSampler {
         shard.getLookupMetrics().getStageNanos(),
         shard.getOverloadRefusalCount(),
         shard.getWriteMetrics().getExpiredCount() + shard.getLookupMetrics().getExpiredCount(),
+        shard.getWriteMetrics().getExpiredRowCount(),
+        shard.getBuckets().stream().mapToLong(ShardSampler::getExpiryDelayMillis).max().orElse(0),
         shard.getReplicaHost().getElectionCount(),
         shard.getBuckets().size(),
         countBuckets(bucket -> bucket.getLeaderId() == NodeInfo.NO_NODE),

@@ -5,6 +5,7 @@ import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
+import io.lodestar.server.expiry.ExpiryService;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.commit.RangeRewriter;
 import io.lodestar.server.network.SendWindows;
@@ -34,6 +35,7 @@ final class Services {
   private final TransferService transfers;
   private final Executor rebuildExecutor;
   private final Executor auditExecutor;
+  private final Executor expiryExecutor;
   private final Disk disk;
   private final CompleteNodeClient completeNodes;
 
@@ -72,6 +74,13 @@ final class Services {
     auditExecutor =
         node.diskScheduler()
             .newBackgroundExecutor("audit", node.self().shardCount(), IoClass.HISTORY, () -> 0);
+    expiryExecutor =
+        node.diskScheduler()
+            .newBackgroundExecutor(
+                "expiry",
+                ExpiryService.STEP_COUNT * node.self().shardCount(),
+                IoClass.TRANSFER,
+                () -> IoClass.TRANSFER_BACKLOG);
   }
 
   HistoryService getHistory() {
@@ -120,6 +129,10 @@ final class Services {
     auditor.registerRpcs();
     auditor.start();
     auditors.add(auditor);
+    var expiry =
+        new ExpiryService(
+            shard, new ColdHistory(history.getReader(), expiryExecutor, storage.loop()));
+    expiry.schedulePoll();
     return shard;
   }
 

@@ -11,6 +11,7 @@ import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.concurrent.SlotQueue;
 import io.lodestar.server.config.Settings;
 import io.lodestar.storage.index.engine.KeyRange;
 import java.util.ArrayDeque;

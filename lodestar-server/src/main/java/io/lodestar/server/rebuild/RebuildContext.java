@@ -9,6 +9,7 @@ import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.concurrent.SlotQueue;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.storage.index.ShardIndex;
 import java.util.List;

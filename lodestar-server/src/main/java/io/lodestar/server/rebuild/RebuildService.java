@@ -9,6 +9,7 @@ import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.IndexTarget;
+import io.lodestar.server.concurrent.SlotQueue;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.ShardIndex;

@@ -2,6 +2,7 @@ package io.lodestar.server.rebuild;
 
 import com.google.common.primitives.Ints;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.concurrent.SlotQueue;
 import io.lodestar.server.network.SendWindows;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;

@@ -51,9 +51,12 @@ paths:
             schema:
               type: object
               minProperties: 1
-              maxProperties: 1
+              maxProperties: 2
+              dependentRequired: {confirm: [ttl]}
               additionalProperties: false
               properties:
+                ttl: {type: string, description: "The time after its last write at which a row expires, or forever.", examples: [15m]}
+                confirm: {type: boolean, description: Confirms a shorter ttl of a table that has been written.}
                 add_column: {type: string, examples: ["note STRING"]}
                 drop_column: {type: string}
                 name: {type: string, description: The new name of the table.}
@@ -568,6 +571,7 @@ components:
         op: {enum: [insert, update, delete]}
         before: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
         after: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
+        expired: {const: true, description: Only in a delete of a row that has outlived the table's TTL.}
     Position:
       type: object
       required: [position]

@@ -33,7 +33,8 @@ public sealed interface Event
         Event.Failure,
         Event.Fault,
         Event.Trailer,
-        TableEvent {
+        TableEvent,
+        TtlEvent {
   /** The first event. {@code originMicros} is the true time at which the monotonic clock was 0. */
   record Header(
       int formatVersion, String tableName, int bucketCount, Schema schema, long originMicros)

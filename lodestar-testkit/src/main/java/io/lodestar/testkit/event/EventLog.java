@@ -28,6 +28,7 @@ public final class EventLog implements AutoCloseable {
 
   static {
     MAPPER.registerSubtypes(Event.class.getPermittedSubclasses());
+    MAPPER.registerSubtypes(TtlEvent.class.getPermittedSubclasses());
     MAPPER.registerSubtypes(TableEvent.class.getPermittedSubclasses());
     MAPPER.registerSubtypes(TransactionEvent.class.getPermittedSubclasses());
   }

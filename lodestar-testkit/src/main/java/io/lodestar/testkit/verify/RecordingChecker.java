@@ -33,6 +33,7 @@ import io.lodestar.testkit.event.Event.WrongClockMajority;
 import io.lodestar.testkit.event.EventLog;
 import io.lodestar.testkit.event.StreamedChange;
 import io.lodestar.testkit.event.TableEvent;
+import io.lodestar.testkit.event.TtlEvent;
 import io.lodestar.testkit.transaction.TransactionChecker;
 import java.time.Duration;
 import java.util.HashSet;
@@ -80,6 +81,7 @@ public final class RecordingChecker {
         .forEach(failure -> checkFailure(failure, wrongClockPeriods, epochRefusals, report));
     ReusedNameChecker.checkEvents(events, report);
     checkTransactions(events, report);
+    selectEvents(events, TtlEvent.class).forEach(new TtlChecker(report)::checkEvent);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
     Optional<Trailer> trailer = selectEvents(events, Trailer.class).findFirst();
@@ -211,7 +213,8 @@ public final class RecordingChecker {
             Trailer _,
             StockEvent _,
             TransactionInDoubt _,
-            TableEvent _ -> {}
+            TableEvent _,
+            TtlEvent _ -> {}
       }
     }
     requests.checkLinearizability();

@@ -22,6 +22,7 @@ public record Violation(Rule rule, String description) {
     HISTORY_LAG,
     TRUE_TIME,
     EARLY_EXPIRY,
+    ROW_EXPIRY,
     STALE_TABLE,
     ADMIN_EFFECT,
     TABLE_CONTENT,

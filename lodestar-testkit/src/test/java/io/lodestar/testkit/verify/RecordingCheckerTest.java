@@ -36,6 +36,7 @@ import io.lodestar.testkit.event.ScanParameters;
 import io.lodestar.testkit.event.StreamQuery;
 import io.lodestar.testkit.event.StreamedChange;
 import io.lodestar.testkit.event.TableEvent.PositionUse;
+import io.lodestar.testkit.event.TtlEvent;
 import io.lodestar.testkit.event.VersionedItem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -377,6 +378,19 @@ class RecordingCheckerTest {
     originMicros = 10_000_000;
     addScan(80, new ScanParameters(5_000_000L, null, null, List.of(), null), OTHER);
     assertViolated(Violation.Rule.TRUE_TIME);
+  }
+
+  @Test
+  void detectsRowThatIsAbsentBeforeItsTtl() {
+    events.addAll(
+        List.of(new TtlEvent.TtlWrite(1, 10, 50), new TtlEvent.TtlAbsence(List.of(1), 59)));
+    assertViolated(Violation.Rule.ROW_EXPIRY);
+  }
+
+  @Test
+  void detectsRowThatLeftWithoutAnExpiry() {
+    events.add(new TtlEvent.TtlChangelog(List.of(new TtlEvent.TtlChange(1, null, 10L, false))));
+    assertViolated(Violation.Rule.ROW_EXPIRY);
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.json.JsonLinesWriter;
 import io.lodestar.core.json.JsonValues.Projection;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.runtime.EventLoop;
@@ -22,6 +23,7 @@ import io.lodestar.core.stream.ChangeCursor;
 import java.time.Duration;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,7 +56,7 @@ public record ChangeQuery(
     boolean commitsOffsets,
     boolean includesExpired) {
   public static final List<String> FIELD_NAMES =
-      List.of("bucket", "offset", "timestamp", "op", "before", "after");
+      List.of("bucket", "offset", "timestamp", "op", "before", "after", "expired");
 
   /** With all six fraction digits, timestamps sort as text. */
   private static final DateTimeFormatter FIXED_WIDTH_TIME =
@@ -72,7 +74,8 @@ public record ChangeQuery(
         buckets != null
             ? buckets
             : IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
-    var formatter = new ChangeFormatter(sink);
+    var formatter =
+        new ChangeFormatter(sink, sink.omitsAbsentFields() || table.getSchema().hasEverHadTtl());
     boolean fromSnapshot = false;
     StreamStart start;
     if (from.equalsIgnoreCase("snapshot")) {
@@ -85,7 +88,7 @@ public record ChangeQuery(
           selected.stream().filter(Predicate.not(position.getOffsets()::containsKey)).toList();
       fromSnapshot = position.isEmpty() || !newBuckets.isEmpty();
       if (fromSnapshot) {
-        position = emitSnapshot(table, newBuckets, sink, admission, formatter).merge(position);
+        position = emitSnapshot(table, newBuckets, admission, formatter).merge(position);
       }
       start = new StreamStart.AtOffsets(position);
     } else {
@@ -103,7 +106,7 @@ public record ChangeQuery(
         if (readerName != null || start instanceof StreamStart.AtOffsets) {
           verifyPosition(table, stream.getPositions());
         }
-        sink.begin(FIELD_NAMES);
+        formatter.begin();
       }
       emitStream(table, stream, sink, formatter);
     }
@@ -149,17 +152,13 @@ public record ChangeQuery(
   }
 
   private TablePosition emitSnapshot(
-      Table table,
-      List<Integer> newBuckets,
-      ResultSink sink,
-      ScanAdmission admission,
-      ChangeFormatter formatter) {
+      Table table, List<Integer> newBuckets, ScanAdmission admission, ChangeFormatter formatter) {
     ScanPlan plan = new ScanQuery(null, columns, null, newBuckets).plan(table);
     int[] indexes = plan.getColumnIndexes();
     ScanQuery.forEachRow(
         plan,
         admission,
-        () -> sink.begin(FIELD_NAMES),
+        formatter::begin,
         reader ->
             formatter.emit(
                 reader.getBucket(),
@@ -167,7 +166,8 @@ public record ChangeQuery(
                 reader.getTimestampMicros(),
                 ChangeType.INSERT,
                 null,
-                new Projection(reader.getRowReader(), indexes)));
+                new Projection(reader.getRowReader(), indexes),
+                /* isExpired= */ false));
     return plan.getEndOffsets();
   }
 
@@ -193,7 +193,8 @@ public record ChangeQuery(
             cursor.getTimestampMicros(),
             type,
             type == ChangeType.INSERT ? null : new Projection(cursor.getBefore(), indexes),
-            type == ChangeType.DELETE ? null : new Projection(cursor.getAfter(), indexes));
+            type == ChangeType.DELETE ? null : new Projection(cursor.getAfter(), indexes),
+            cursor.isExpired());
       }
       timeout = idle ? CHECKPOINT_INTERVAL : Duration.ZERO;
       if (idle || clock.getNanoTime() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
@@ -210,11 +211,17 @@ public record ChangeQuery(
   /** Formats a timestamp once for the consecutive changes that share it. */
   private static final class ChangeFormatter {
     private final ResultSink sink;
+    private final boolean hasExpiredField;
     private long lastMicros = Long.MIN_VALUE;
     private String lastTimestamp = "";
 
-    ChangeFormatter(ResultSink sink) {
+    ChangeFormatter(ResultSink sink, boolean hasExpiredField) {
       this.sink = sink;
+      this.hasExpiredField = hasExpiredField;
+    }
+
+    void begin() {
+      sink.begin(hasExpiredField ? FIELD_NAMES : FIELD_NAMES.subList(0, FIELD_NAMES.size() - 1));
     }
 
     void emit(
@@ -223,12 +230,17 @@ public record ChangeQuery(
         long timestampMicros,
         ChangeType type,
         @Nullable Projection before,
-        @Nullable Projection after) {
+        @Nullable Projection after,
+        boolean isExpired) {
       if (timestampMicros != lastMicros) {
         lastMicros = timestampMicros;
         lastTimestamp = FIXED_WIDTH_TIME.format(Timestamps.toInstant(timestampMicros));
       }
-      sink.accept(new Object[] {bucket, offset, lastTimestamp, type.getLabel(), before, after});
+      Object expired = isExpired ? true : JsonLinesWriter.ABSENT;
+      @Nullable Object[] values = {
+        bucket, offset, lastTimestamp, type.getLabel(), before, after, expired
+      };
+      sink.accept(hasExpiredField ? values : Arrays.copyOf(values, values.length - 1));
     }
   }
 }

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the results of a query, on the thread that runs it. */
 public interface ResultSink {
+  /** Returns false if every field is a column of the output, even one that no result has. */
+  default boolean omitsAbsentFields() {
+    return true;
+  }
+
   /** Called once, first, when the query has proved valid. */
   void begin(List<String> fieldNames);
 

@@ -4,4 +4,7 @@ package io.lodestar.server.bucket.evaluation;
 public interface ChangeGate {
   /** Called once the overlay has the key's new state. If it returns false, that is rolled back. */
   boolean admitChange(byte[] key, int keyOffset, int keyLength);
+
+  /** Returns whether a prepared transaction holds the row. */
+  boolean isHeld(byte[] key);
 }

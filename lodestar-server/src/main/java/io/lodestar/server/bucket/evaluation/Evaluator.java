@@ -33,6 +33,14 @@ public final class Evaluator {
     }
   }
 
+  /** The outcome of {@link #expireRow}. */
+  public enum Expiry {
+    DELETED,
+    NOT_EXPIRED,
+    HELD,
+    AWAITS_ROW
+  }
+
   private final Schema schema;
   private final OperationReader operation;
   private final RowReader before;
@@ -105,6 +113,35 @@ public final class Evaluator {
     } catch (IllegalArgumentException | MalformedDataException e) {
       // The write is rejected when its turn comes.
     }
+  }
+
+  /**
+   * Adds an expiry of the row to the entry, if its version is below {@code endOffset} and no
+   * transaction holds it.
+   */
+  public Expiry expireRow(Target target, byte[] key, long endOffset) {
+    long keyHash = Schema.hashKey(key, 0, key.length);
+    if (!findRow(target, keyHash, key, 0, key.length)) {
+      return Expiry.AWAITS_ROW;
+    } else if (!current.exists() || current.version >= endOffset) {
+      return Expiry.NOT_EXPIRED;
+    } else if (target.gate() != null && target.gate().isHeld(key)) {
+      return Expiry.HELD;
+    }
+    EntryBuilder entry = target.entry();
+    ByteWriter output = entry.getChanges();
+    ChangeWriter.writeHeader(output, ChangeType.EXPIRY_CODE, current.version);
+    int sizedKeyOffset = output.getLength();
+    output.writeSizedBytes(key, 0, key.length);
+    output.writeSizedBytes(current.array, current.valueOffset, current.valueLength);
+    target.overlay().add(keyHash, entry.getEndOffset(), true, output.getArray(), sizedKeyOffset);
+    entry.addChangeCount(1);
+    return Expiry.DELETED;
+  }
+
+  /** Starts the disk read that {@link #expireRow} will need. */
+  public void prefetchRow(Target target, byte[] key) {
+    boolean unused = findRow(target, Schema.hashKey(key, 0, key.length), key, 0, key.length);
   }
 
   /** Drops the last request and row, which would stay in memory until this schema's next write. */
@@ -197,11 +234,13 @@ public final class Evaluator {
   }
 
   private boolean findCurrentRow(Target target, long keyHash) {
-    byte[] array = operation.getArray();
-    return target
-            .overlay()
-            .find(keyHash, array, operation.getKeyOffset(), operation.getKeyLength(), current)
-        || target.rows().find(array, operation.getKeyOffset(), operation.getKeyLength(), current);
+    return findRow(
+        target, keyHash, operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+  }
+
+  private boolean findRow(Target target, long keyHash, byte[] array, int offset, int length) {
+    return target.overlay().find(keyHash, array, offset, length, current)
+        || target.rows().find(array, offset, length, current);
   }
 
   private boolean testConditions() {

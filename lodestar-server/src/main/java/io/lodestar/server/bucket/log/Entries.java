@@ -42,6 +42,7 @@ import java.util.zip.CRC32C;
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
  *      WRITER_TOKEN, WRITER_CHANGES, WRITER_CHECKPOINT  a {@code WriterRecord}
+ *      AGE, AGE_RESET  see {@code AgeLog}
  *      PREPARE to DISMISSAL  see docs/formats/transactions.md
  * </pre>
  *
@@ -79,6 +80,8 @@ public final class Entries {
   public static final int WRITER_CHANGES = 21;
   public static final int WRITER_CHECKPOINT = 22;
   public static final int TERM = 26;
+  public static final int AGE = 27;
+  public static final int AGE_RESET = 28;
   public static final int PREPARE = 32;
   public static final int RESOLUTION = 33;
   public static final int RELEASE = 34;

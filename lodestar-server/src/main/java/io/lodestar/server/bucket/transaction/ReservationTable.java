@@ -265,6 +265,12 @@ final class ReservationTable implements ChangeGate {
     return false;
   }
 
+  @Override
+  public boolean isHeld(byte[] key) {
+    ReservedRow row = rows.isEmpty() ? null : rows.get(RowKey.copyOf(key, 0, key.length));
+    return row != null && row.isHeld();
+  }
+
   boolean hasRefusedChange() {
     return blockingRow != null;
   }

@@ -1,4 +1,4 @@
-package io.lodestar.server.rebuild;
+package io.lodestar.server.concurrent;
 
 import io.lodestar.core.rpc.Empty;
 import java.util.ArrayList;
@@ -13,13 +13,13 @@ import java.util.function.Supplier;
 /**
  * Limits how many asynchronous tasks run at once, and starts the lowest rank first. Thread-safe.
  */
-final class SlotQueue {
+public final class SlotQueue {
   private record Waiter(IntSupplier rank, Runnable start) {}
 
   private final List<Waiter> waiters = new ArrayList<>();
   private int freeSlotCount;
 
-  SlotQueue(int slotCount) {
+  public SlotQueue(int slotCount) {
     freeSlotCount = slotCount;
   }
 
@@ -29,7 +29,7 @@ final class SlotQueue {
    *
    * @param rank is called on any thread whenever a slot becomes free
    */
-  <T> CompletableFuture<T> submitTask(
+  public <T> CompletableFuture<T> submitTask(
       Executor loop, IntSupplier rank, Supplier<CompletableFuture<T>> task) {
     var slot = new CompletableFuture<Empty>();
     CompletableFuture<T> result =
