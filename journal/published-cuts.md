@@ -30,7 +30,8 @@ Tiering carries only each bucket's offset at its first prepare. That tells the c
 
 | Case | Answer |
 |---|---|
-| A blob outage, or slow tiering | Cuts wait in the leader's memory, 24 per group at even distances, and each is published once tiered. A new leader takes new ones. |
+| A blob outage, or slow tiering | Cuts wait in the leader's memory, 24 per group at even distances, and each is published once tiered. |
+| A controller failover | The oldest pending cut of each group is stored beside the newest published one. **The first version kept them only in memory,** so terms shorter than a tiering interval published nothing. Two elections in a run on 4,000 buckets showed that. |
 | A declared loss reuses offsets | A cut is published only if the head's epochs have the same changes below its offsets. |
 | Retention | It stops at the newest published cut. Compaction keeps offsets, and a read below the newest base starts from an older one. |
 | A drop | The table has no position until every group has been cut after its removal, and then its end. Its links are gone with its buckets, so any group could share its last transactions. The ids of dropped tables stay in the object. |

@@ -74,6 +74,8 @@ class CutLogTest {
   }
 
   private void writeCut(long id) {
-    log.writeCut(new PublishedCut(id, new TreeMap<>(), new TreeSet<>(), new TreeSet<>()));
+    var cut = new PublishedCut(id, new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+    log.writeCut(cut);
+    log.writeLatest(new CutLog.Latest(cut, List.of()));
   }
 }

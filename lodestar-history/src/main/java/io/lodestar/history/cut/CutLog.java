@@ -20,6 +20,14 @@ import java.util.concurrent.TimeUnit;
  * leader needs no fence. Thread-safe and blocking.
  */
 public final class CutLog {
+  /**
+   * A copy of the newest cut, which saves readers a listing. A backup keeps an old version.
+   *
+   * @param pendingCuts the oldest of each group. The controller's next leader publishes them, so
+   *     cuts advance even if no term lasts until they are tiered.
+   */
+  public record Latest(PublishedCut cut, List<PendingCut> pendingCuts) {}
+
   /** From {@code minAge} on, only the last cut of each {@code interval} is kept. */
   private record Thinning(Duration minAge, Duration interval) {}
 
@@ -32,7 +40,6 @@ public final class CutLog {
 
   private static final String DIRECTORY = "cuts";
 
-  /** A copy of the newest cut, which saves readers a listing. A backup keeps an old version. */
   private static final String LATEST_NAME = DIRECTORY + "/latest";
 
   /** The directory is named like a table's, so that backups and access policies include it. */
@@ -44,26 +51,41 @@ public final class CutLog {
 
   public void writeCut(PublishedCut cut) {
     store.writeDocument(getName(cut.id()), cut);
-    store.writeDocument(LATEST_NAME, cut);
+  }
+
+  /** Follows {@link #writeCut}. */
+  public void writeLatest(Latest latest) {
+    store.writeDocument(LATEST_NAME, latest);
   }
 
   /** Returns the cut {@code id}, unless it is missing or damaged. */
   public Optional<PublishedCut> findCut(long id) {
     return id == PublishedCut.INITIAL.id()
         ? Optional.of(PublishedCut.INITIAL)
-        : readIfIntact(getName(id));
+        : readIfIntact(getName(id), PublishedCut.class);
   }
 
   /** Returns the last cut that was written, or the newest intact one. */
   public PublishedCut readLatestCut() {
-    return readIfIntact(LATEST_NAME)
-        .or(() -> listIds().stream().map(this::findCut).flatMap(Optional::stream).findFirst())
-        .orElse(PublishedCut.INITIAL);
+    return readLatest().cut();
+  }
+
+  public Latest readLatest() {
+    return findLatest()
+        .orElseGet(
+            () ->
+                new Latest(
+                    listIds().stream()
+                        .map(this::findCut)
+                        .flatMap(Optional::stream)
+                        .findFirst()
+                        .orElse(PublishedCut.INITIAL),
+                    List.of()));
   }
 
   /** Returns whether both copies of the newest cut are intact, and are the cut {@code id}. */
   public boolean isLatestCut(long id) {
-    return readIfIntact(LATEST_NAME).filter(cut -> cut.id() == id).isPresent()
+    return findLatest().filter(latest -> latest.cut().id() == id).isPresent()
         && findCut(id).isPresent();
   }
 
@@ -77,7 +99,10 @@ public final class CutLog {
       }
     }
     // A listing may lack recent objects.
-    readIfIntact(LATEST_NAME).ifPresent(cut -> ids.add(cut.id()));
+    findLatest()
+        .map(latest -> latest.cut().id())
+        .filter(id -> id != PublishedCut.INITIAL.id())
+        .ifPresent(ids::add);
     return ids;
   }
 
@@ -106,8 +131,12 @@ public final class CutLog {
         .orElse(1);
   }
 
-  private Optional<PublishedCut> readIfIntact(String name) {
-    return DamagedObjects.readIfIntact(store, () -> store.readDocument(name, PublishedCut.class));
+  private Optional<Latest> findLatest() {
+    return readIfIntact(LATEST_NAME, Latest.class);
+  }
+
+  private <T> Optional<T> readIfIntact(String name, Class<T> type) {
+    return DamagedObjects.readIfIntact(store, () -> store.readDocument(name, type));
   }
 
   private static String getName(long id) {

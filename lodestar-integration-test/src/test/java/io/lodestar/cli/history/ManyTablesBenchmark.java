@@ -10,10 +10,13 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.Transaction;
+import io.lodestar.client.TransactionResult;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.history.cut.CutLog;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.LocalNode;
@@ -48,6 +51,8 @@ import org.junit.jupiter.api.io.TempDir;
  *   <li>{@code tables} (10,000), {@code buckets} of each (1) and {@code seconds} (600)
  *   <li>{@code cores}, such as {@code 5,6,7}: one core for each node
  *   <li>{@code pauseSecond}: when the controller's leader is paused for 3 s, which ends its term
+ *   <li>{@code groupSize}: each write is a transaction with the first of that many tables, and the
+ *       lag runs to the upload of a cut
  * </ul>
  */
 class ManyTablesBenchmark {
@@ -55,6 +60,7 @@ class ManyTablesBenchmark {
   private static final int BUCKET_COUNT = Integer.getInteger("buckets", 1);
   private static final List<String> CORES =
       Splitter.on(',').omitEmptyStrings().splitToList(System.getProperty("cores", ""));
+  private static final int GROUP_SIZE = Integer.getInteger("groupSize", 0);
   private static final int CYCLE_SECONDS = 20;
   private static final int MAX_LAG_SECONDS = 300;
 
@@ -67,6 +73,7 @@ class ManyTablesBenchmark {
   private final AtomicLong maxLagNanos = new AtomicLong();
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
+  private volatile int cutBytes;
 
   @Test
   void historyLagsByAtMostFiveMinutes(@TempDir Path directory) {
@@ -87,11 +94,11 @@ class ManyTablesBenchmark {
           LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
           cluster.resumeNode(leaderId);
         }
-        measureCycle(s3, cluster, leaderId, tables, cycle);
+        measureCycle(s3, cluster, leaderId, client, tables, cycle);
       }
       assertThat(getMaxLagSeconds()).isLessThanOrEqualTo(MAX_LAG_SECONDS);
       assertThat(failureCount).hasValue(0);
-      for (int index = 0; index < TABLE_COUNT; index += 100) {
+      for (int index = GROUP_SIZE > 1 ? 1 : 0; index < TABLE_COUNT; index += 100) {
         var rowCount = new AtomicLong();
         tables.get(index).newScan().forEachRow(_ -> rowCount.incrementAndGet());
         assertThat(rowCount).hasValue((long) cycleCount * BUCKET_COUNT);
@@ -139,7 +146,12 @@ class ManyTablesBenchmark {
   }
 
   private void measureCycle(
-      MockS3Server s3, ProcessCluster cluster, int leaderId, List<Table> tables, int cycle) {
+      MockS3Server s3,
+      ProcessCluster cluster,
+      int leaderId,
+      Lodestar client,
+      List<Table> tables,
+      int cycle) {
     s3.getOutcomes().clear();
     commitCount.set(0);
     latenciesMillis.clear();
@@ -149,14 +161,14 @@ class ManyTablesBenchmark {
     for (int index = 0; index < writeCount; index++) {
       long dueNanos = startNanos + Duration.ofSeconds(CYCLE_SECONDS).toNanos() * index / writeCount;
       LockSupport.parkNanos(dueNanos - System.nanoTime());
-      writeRow(tables.get(index % TABLE_COUNT), (long) cycle * writeCount + index);
+      writeRow(client, tables, index % TABLE_COUNT, (long) cycle * writeCount + index);
     }
     untieredWrites.values().stream().map(Queue::peek).forEach(this::recordLag);
     List<Long> endCpuMillis = listCpuMillis(cluster);
     Map<Integer, Double> percentiles =
         Quantiles.percentiles().indexes(50, 99, 100).compute(List.copyOf(latenciesMillis));
     System.out.printf(
-        "%3d s: highest lag %3d s; %4d commits, %5d PUT and %5d other requests; write p50 %.1f, p99 %.1f, max %.0f ms, %d failed; CPU %s%%, leader %d%n",
+        "%3d s: highest lag %3d s; %4d commits, %5d PUT and %5d other requests; write p50 %.1f, p99 %.1f, max %.0f ms, %d failed; CPU %s%%, leader %d; last cut %d bytes%n",
         (cycle + 1) * CYCLE_SECONDS,
         getMaxLagSeconds(),
         commitCount.get(),
@@ -170,13 +182,25 @@ class ManyTablesBenchmark {
             .mapToObj(
                 node -> (endCpuMillis.get(node) - startCpuMillis.get(node)) / CYCLE_SECONDS / 10)
             .toList(),
-        leaderId);
+        leaderId,
+        cutBytes);
   }
 
-  private void writeRow(Table table, long id) {
+  private void writeRow(Lodestar client, List<Table> tables, int tableIndex, long id) {
     long startNanos = System.nanoTime();
+    Table table = tables.get(tableIndex);
+    Write upsert = Write.upsert(Row.of("id", id).withValue("units", id));
     CompletableFuture<WriteResult> write =
-        table.writeAsync(Write.upsert(Row.of("id", id).withValue("units", id)));
+        GROUP_SIZE == 0
+            ? table.writeAsync(upsert)
+            : client
+                .commitTransactionAsync(
+                    new Transaction()
+                        .addWrite(table, upsert)
+                        .addWrite(
+                            tables.get(tableIndex - tableIndex % GROUP_SIZE),
+                            Write.upsert(Row.of("id", -1 - id))))
+                .thenApply(result -> ((TransactionResult.Applied) result).results().getFirst());
     write.whenComplete(
         (result, _) -> {
           latenciesMillis.add((System.nanoTime() - startNanos) / 1e6);
@@ -191,16 +215,27 @@ class ManyTablesBenchmark {
   }
 
   private void recordUpload(String key, byte[] content) {
-    if (!key.contains("/commits/")) {
-      return;
+    if (key.contains("/commits/")) {
+      commitCount.incrementAndGet();
+      String uuid = Splitter.on('/').splitToList(key).get(2);
+      untieredWrites.putIfAbsent(uuid, new ConcurrentLinkedQueue<>());
+      if (GROUP_SIZE == 0) {
+        recordPublication(uuid, decodeDocument(content, Marker.class).tieredOffsets());
+      }
+    } else if (key.endsWith("/cuts/latest")) {
+      cutBytes = content.length;
+      decodeDocument(content, CutLog.Latest.class)
+          .cut()
+          .tables()
+          .values()
+          .forEach(table -> recordPublication(table.uuid().toString(), table.endOffsets()));
     }
-    commitCount.incrementAndGet();
-    long[] tieredOffsets = decodeMarker(content).tieredOffsets();
-    Queue<UntieredWrite> writes =
-        untieredWrites.computeIfAbsent(
-            Splitter.on('/').splitToList(key).get(2), _ -> new ConcurrentLinkedQueue<>());
+  }
+
+  private void recordPublication(String tableUuid, long[] endOffsets) {
+    Queue<UntieredWrite> writes = untieredWrites.get(tableUuid);
     recordLag(writes.peek());
-    writes.removeIf(write -> write.result().offset() < tieredOffsets[write.result().bucket()]);
+    writes.removeIf(write -> write.result().offset() < endOffsets[write.result().bucket()]);
   }
 
   private void recordLag(UntieredWrite write) {
@@ -213,9 +248,9 @@ class ManyTablesBenchmark {
     return Duration.ofNanos(maxLagNanos.get()).toSeconds();
   }
 
-  private static Marker decodeMarker(byte[] content) {
+  private static <T> T decodeDocument(byte[] content, Class<T> type) {
     try (var json = new GZIPInputStream(new ByteArrayInputStream(content, 1, content.length - 1))) {
-      return Json.decode(json.readAllBytes(), Marker.class);
+      return Json.decode(json.readAllBytes(), type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

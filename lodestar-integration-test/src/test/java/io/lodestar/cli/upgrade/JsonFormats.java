@@ -88,7 +88,7 @@ final class JsonFormats {
   private static boolean usesJson(CodeElement instruction) {
     return instruction instanceof InvokeInstruction call
         && (call.owner().asInternalName() + "." + call.name().stringValue())
-            .matches(".*/rpc/(Json\\.decode|RpcMethod\\.of).*");
+            .matches(".*/(rpc/(Json\\.decode|RpcMethod\\.of)|TableStore\\.readDocument).*");
   }
 
   /** Returns the name of {@code type}, after describing it and the types that it contains. */

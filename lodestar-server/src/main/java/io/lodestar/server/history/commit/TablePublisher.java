@@ -147,6 +147,12 @@ public final class TablePublisher {
     return marked == null ? state.getPublished() : marked.createMarker();
   }
 
+  /** Has the head read within a minute, and not in the turn of an idle table. */
+  public void expediteRecovery() {
+    isRecoveryAwaited = true;
+    poll();
+  }
+
   /** Commits {@code update} with one of the next polls. It fails only if it cannot apply. */
   public CompletableFuture<Empty> submitUpdate(HistoryUpdate update) {
     var result = new CompletableFuture<Empty>();

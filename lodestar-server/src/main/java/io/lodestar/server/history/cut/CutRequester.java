@@ -6,7 +6,6 @@ import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.stream.CutFinder;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.TablePosition;
-import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -51,9 +50,8 @@ final class CutRequester {
     client.close();
   }
 
-  /** Frees the routing of dropped tables. */
-  void forgetTables(ClusterMetadata metadata) {
-    openTables.values().removeIf(table -> metadata.isTableDropped(table.getInfo().id()));
+  void forgetTable(int tableId) {
+    openTables.values().removeIf(table -> table.getInfo().id() == tableId);
   }
 
   private static CompletableFuture<TablePosition> findEndOffsets(TableContext table) {

@@ -2,6 +2,7 @@ package io.lodestar.server.history.cut;
 
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.cut.CutLog;
+import io.lodestar.history.cut.PendingCut;
 import io.lodestar.history.cut.PublishedCut;
 import io.lodestar.history.cut.PublishedCut.TableCut;
 import io.lodestar.server.concurrent.Backoff;
@@ -27,16 +28,18 @@ final class CutWriter {
   private final SortedSet<Integer> droppingTableIds;
   private final SortedSet<Integer> droppedTableIds;
   private PublishedCut published;
+  private List<PendingCut> writtenPendingCuts;
   private long changeCount;
   private long writtenChangeCount;
   private long tickCount;
   private long nextThinningNanos;
   private boolean isBusy;
 
-  CutWriter(LeaderContext context, CutLog log, PublishedCut published) {
+  CutWriter(LeaderContext context, CutLog log, CutLog.Latest latest) {
     this.context = context;
     this.log = log;
-    this.published = published;
+    published = latest.cut();
+    writtenPendingCuts = latest.pendingCuts();
     tables = new TreeMap<>(published.tables());
     droppingTableIds = new TreeSet<>(published.droppingTableIds());
     droppedTableIds = new TreeSet<>(published.droppedTableIds());
@@ -95,13 +98,13 @@ final class CutWriter {
     }
   }
 
-  /** Called once per tick. */
-  void poll() {
+  /** Called once per tick, with the oldest pending cut of each group. */
+  void poll(List<PendingCut> pendingCuts) {
     if (isBusy || backoff.isWaiting()) {
       return;
     }
-    if (!isWritten(changeCount)) {
-      runStep(writeCut());
+    if (!isWritten(changeCount) || !pendingCuts.equals(writtenPendingCuts)) {
+      runStep(writeCut(pendingCuts));
     } else if (published.id() != 0 && ++tickCount % TICKS_PER_VERIFICATION == 0) {
       runStep(verifyCut());
     }
@@ -118,24 +121,31 @@ final class CutWriter {
         });
   }
 
-  private CompletableFuture<?> writeCut() {
+  private CompletableFuture<?> writeCut(List<PendingCut> pendingCuts) {
     long count = changeCount;
-    var cut =
-        new PublishedCut(
-            Math.max(published.id() + 1, context.getTimeMicros()),
-            new TreeMap<>(tables),
-            new TreeSet<>(droppingTableIds),
-            new TreeSet<>(droppedTableIds));
+    boolean isNew = !isWritten(count);
+    PublishedCut cut =
+        !isNew
+            ? published
+            : new PublishedCut(
+                Math.max(published.id() + 1, context.getTimeMicros()),
+                new TreeMap<>(tables),
+                new TreeSet<>(droppingTableIds),
+                new TreeSet<>(droppedTableIds));
     return context
         .runSmallTask(
             () -> {
-              log.writeCut(cut);
+              if (isNew) {
+                log.writeCut(cut);
+              }
+              log.writeLatest(new CutLog.Latest(cut, pendingCuts));
               return Empty.INSTANCE;
             })
         .thenRun(
             () -> {
               published = cut;
               writtenChangeCount = count;
+              writtenPendingCuts = pendingCuts;
               thinCutsIfDue();
             });
   }

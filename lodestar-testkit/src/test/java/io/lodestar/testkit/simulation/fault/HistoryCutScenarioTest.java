@@ -249,6 +249,30 @@ class HistoryCutScenarioTest extends BasketScenario {
   }
 
   @Test
+  void cutsAdvanceAlthoughNoTermOfTheControllerLastsATieringInterval() {
+    startCluster(Map.of("tiering.interval", "30s"));
+    await(commitBasket(inventory, orders));
+    awaitCutOfAllChanges(inventory, orders);
+
+    for (int term = 0; term < 25; term++) {
+      for (int second = 0; second < 12; second++) {
+        await(commitBasket(inventory, orders));
+        runSeconds(1);
+      }
+      SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+      leader
+          .findReplica(GroupIds.CONTROLLER)
+          .orElseThrow()
+          .transferLeadership(leader.getId() % 3 + 1);
+    }
+
+    PublishedCut cut = openLog().readLatestCut();
+    Head head = new BlobChecker(cluster, orders.getInfo()).getHead();
+    assertThat(Timestamps.toInstant(cut.getMaxTimestamp(head))).isAfter(getNow().minusSeconds(120));
+    assertThat(sumStockAt(cut, inventory, orders)).isEqualTo(UNIT_COUNT);
+  }
+
+  @Test
   void droppedTableIsRestoredWithTheTablesThatItSharedTransactionsWith() {
     startCluster(Map.of());
     startLoad();
