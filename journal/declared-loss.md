@@ -26,6 +26,20 @@ The price is that a reset does not happen by itself when a survivor returns afte
 The survivor's tail is the same whether the lost nodes acknowledged it or replaced it. Discarding it would lose acknowledged writes that a survivor holds, and keeping it can apply a refused one. Only the clients know,
 so the plan gives their owners the offsets and keys.
 
+## Finished transactions that lose a part
+
+The plan listed only unfinished transactions. One that had finished could lose its part in a lost bucket, keep the others, and appear nowhere.
+
+| Option | Verdict |
+|---|---|
+| Keep each decision until all of its parts are tiered | It names them, but a minute of 10,000 checkouts/s is ten million parts in memory, and the coordinator may be lost too. |
+| Add the buckets to the idempotency key's result | Exact for surviving coordinators only. In a cluster of three, every coordinator loses its tail. |
+| Join the resolutions of all hot logs, and compare each vote digest | Exact while the logs are retained, so ranges are needed anyway. It moves minutes of the whole cluster's log during an outage. |
+| Ranges from the time of the survivor's last change | A part can apply long after the others, and clocks can be wrong. A logical clock in the releases would fix both, and cost every part. |
+| **Ranges from the last published cut** | Chosen. The cut is tiered, so it survives with each of its transactions whole. It needs no clock and no new state, and covers buckets without a log. The price is up to a minute of changes to review. |
+
+`TransactionLossScenarioTest` has the exact ranges. The simulator's runs with a declared loss check that every remaining change of an acknowledged, partial transaction is in one.
+
 ## Metadata that only partial nodes have
 
 A version can reach partial nodes and then lose all of its complete holders, as in seed 8212092. The command refused, and advised to stop those nodes, which the simulator did in a `catch`.

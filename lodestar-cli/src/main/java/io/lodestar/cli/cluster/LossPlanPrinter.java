@@ -1,16 +1,24 @@
 package io.lodestar.cli.cluster;
 
+import com.google.common.collect.Multimaps;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.admin.LossPlan.Action;
 import io.lodestar.core.admin.LossPlan.BucketLoss;
+import io.lodestar.core.admin.LossPlan.TransactionRange;
 import java.io.PrintStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Prints the buckets of a {@link LossPlan} as results, and its summary on standard error. */
 final class LossPlanPrinter {
@@ -35,6 +43,10 @@ final class LossPlanPrinter {
         errors, plan, Action.WAIT, "have lost their majority, and wait for an unreachable node.");
     if (!plan.transactionIds().isEmpty()) {
       errors.println("These transactions may apply only in part: " + plan.transactionIds());
+    }
+    if (!plan.transactionRanges().isEmpty()) {
+      errors.println(
+          "Finished transactions may lose their parts in those buckets. Their other parts remain, between review_from and review_to of the lines with the action 'review'.");
     }
     if (plan.losesControllerMajority()) {
       errors.println(
@@ -63,7 +75,9 @@ final class LossPlanPrinter {
             "history_time",
             "committed_end",
             "log_end",
-            "uncertain_changes")) {
+            "uncertain_changes",
+            "review_from",
+            "review_to")) {
       for (BucketLoss bucket : plan.buckets()) {
         Long historyMicros = bucket.historyEndMicros();
         printer.print(
@@ -75,9 +89,37 @@ final class LossPlanPrinter {
             historyMicros == null ? null : Instant.EPOCH.plus(historyMicros, ChronoUnit.MICROS),
             bucket.committedEndOffset(),
             bucket.logEndOffset(),
-            bucket.uncertainChanges().stream().map(LossPlanPrinter::describeChange).toList());
+            bucket.uncertainChanges().stream().map(LossPlanPrinter::describeChange).toList(),
+            null,
+            null);
       }
+      Multimaps.index(plan.transactionRanges(), TransactionRange::table)
+          .asMap()
+          .forEach(
+              (table, ranges) ->
+                  printer.print(
+                      table,
+                      null,
+                      "review",
+                      null,
+                      null,
+                      null,
+                      null,
+                      null,
+                      List.of(),
+                      formatPosition(ranges, TransactionRange::startOffset),
+                      formatPosition(ranges, TransactionRange::endOffset)));
     }
+  }
+
+  /** Returns a position for {@code lodestar changes}, or null if an offset is unknown. */
+  private static @Nullable String formatPosition(
+      Collection<TransactionRange> ranges, Function<TransactionRange, @Nullable Long> getOffset) {
+    return ranges.stream().map(getOffset).anyMatch(Objects::isNull)
+        ? null
+        : ranges.stream()
+            .map(range -> range.bucket() + ":" + getOffset.apply(range))
+            .collect(Collectors.joining(",", "", ",table:" + ranges.iterator().next().tableUuid()));
   }
 
   private static Map<String, Object> describeChange(LossPlan.UncertainChange change) {

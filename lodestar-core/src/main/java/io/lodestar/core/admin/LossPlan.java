@@ -2,6 +2,7 @@ package io.lodestar.core.admin;
 
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     but that none has in full
  * @param buckets the buckets that may lose acknowledged writes
  * @param transactionIds the unfinished transactions that involve those buckets
+ * @param transactionRanges the changes that may belong to finished transactions that lose a part
  */
 public record LossPlan(
     String id,
@@ -22,7 +24,8 @@ public record LossPlan(
     boolean losesControllerMajority,
     long discardedVersionCount,
     List<BucketLoss> buckets,
-    List<String> transactionIds) {
+    List<String> transactionIds,
+    List<TransactionRange> transactionRanges) {
   /** How a bucket continues. */
   public enum Action {
     /** From the best surviving log, or from history if that is longer or differs. */
@@ -57,6 +60,12 @@ public record LossPlan(
 
   /** A change whose commit is unknown. {@code key} has the text of each key column. */
   public record UncertainChange(long offset, String type, Map<String, String> key) {}
+
+  /**
+   * A range of one bucket's offsets. Its exclusive end is null if history is empty or unreadable.
+   */
+  public record TransactionRange(
+      String table, UUID tableUuid, int bucket, long startOffset, @Nullable Long endOffset) {}
 
   /** Returns whether the declaration may give up anything, or rests on incomplete knowledge. */
   public boolean needsConfirmation() {

@@ -31,11 +31,7 @@ class TransactionCommandIT {
       cluster.waitUntilHealthy();
       int nodeId = cluster.getStatus().tables().getFirst().leaders().getFirst();
       int survivorId = cluster.getStatus().tables().getFirst().leaders().getLast();
-      var transaction = new Transaction();
-      for (long id = 0; id < ROW_COUNT; id++) {
-        transaction.addWrite(
-            table, Write.update(Row.of("id", id), Assignment.addValue("generation", 1)));
-      }
+      Transaction transaction = createIncrements(table);
       assertThat(cluster.client.commitTransaction(transaction).isApplied()).isTrue();
 
       cluster.processes.killNode(nodeId);
@@ -74,5 +70,41 @@ class TransactionCommandIT {
       assertThat(cluster.runCommand("transaction", "resolve", "--abort").exitCode())
           .isEqualTo(ExitCodes.INVALID_INPUT);
     }
+  }
+
+  @Test
+  void lossPlanGivesPositionsOfTheTransactionsSinceTheLastCut(@TempDir Path directory) {
+    var spec = ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "2m");
+    try (var cluster = new ClusterFixture(directory, spec)) {
+      Table table = cluster.client.createTable(ClusterFixture.createSpec("stock", 3));
+      cluster.waitUntilHealthy();
+      // With two nodes left, each acknowledged change is on both.
+      cluster.processes.killNode(1);
+      assertThat(cluster.client.commitTransaction(createIncrements(table)).isApplied()).isTrue();
+      cluster.processes.killNode(2);
+
+      CliRun plan = cluster.runCommand("node", "remove", "1", "2", "--lost").expectExitCode(1);
+      String planId = plan.err().replaceFirst("(?s).*--confirm (\\w+).*", "$1");
+      cluster
+          .runCommand("node", "remove", "1", "2", "--lost", "--confirm=" + planId)
+          .expectExitCode(0);
+
+      assertThat(plan.err()).contains("Finished transactions may lose their parts");
+      assertThat(plan.getField("action"))
+          .containsExactly("continue", "continue", "continue", "review");
+      CliRun changes =
+          cluster.runCommand(
+              "changes", "stock", "--from=" + plan.getField("review_from").getLast());
+      assertThat(changes.expectExitCode(0).getField("offset")).hasSize(ROW_COUNT);
+    }
+  }
+
+  private static Transaction createIncrements(Table table) {
+    var transaction = new Transaction();
+    for (long id = 0; id < ROW_COUNT; id++) {
+      transaction.addWrite(
+          table, Write.update(Row.of("id", id), Assignment.addValue("generation", 1)));
+    }
+    return transaction;
   }
 }

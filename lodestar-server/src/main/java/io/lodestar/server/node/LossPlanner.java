@@ -12,12 +12,17 @@ import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.admin.LossPlan.BucketLoss;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.history.cut.CutLog;
+import io.lodestar.history.cut.PublishedCut;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.node.LossSurvey.Verdict;
 import io.lodestar.server.node.ReplicaInspector.LogTail;
+import io.lodestar.server.node.ReplicaInspector.TransactionLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +52,10 @@ final class LossPlanner {
       ClusterMetadata metadata,
       Map<Integer, Long> runningVersions,
       List<Verdict> verdicts) {
+    Set<Long> listGroupIds() {
+      return verdicts.stream().map(Verdict::groupId).collect(toCollection(TreeSet::new));
+    }
+
     long countDiscardedVersions() {
       return runningVersions.values().stream().reduce(metadata.version(), Math::max)
           - metadata.version();
@@ -65,15 +74,35 @@ final class LossPlanner {
     var tails = readTails(declaration);
     var heads = readHeads(declaration);
     var transactions = listTransactions(declaration);
-    return CompletableFuture.allOf(tails, heads, transactions)
-        .thenApply(_ -> assemblePlan(declaration, tails.join(), heads.join(), transactions.join()));
+    // In this order, a transaction that finishes between the two calls is still in a range.
+    var logs = transactions.thenCompose(_ -> listTransactionLogs(declaration));
+    var cut = readLatestCut(declaration);
+    return CompletableFuture.allOf(tails, heads, logs, cut)
+        .thenApply(
+            _ -> {
+              var ranges =
+                  new TransactionRanges(
+                      declaration.metadata(),
+                      declaration.listGroupIds(),
+                      tails.join(),
+                      heads.join(),
+                      logs.join(),
+                      cut.join());
+              return assemblePlan(
+                  declaration,
+                  tails.join(),
+                  heads.join(),
+                  transactions.join(),
+                  ranges.listRanges());
+            });
   }
 
   private static LossPlan assemblePlan(
       Declaration declaration,
       Map<Long, LogTail> tails,
       Map<Integer, Head> heads,
-      List<String> transactionIds) {
+      List<String> transactionIds,
+      List<LossPlan.TransactionRange> transactionRanges) {
     ClusterMetadata metadata = declaration.metadata();
     List<BucketLoss> buckets =
         declaration.verdicts().stream()
@@ -113,7 +142,8 @@ final class LossPlanner {
         losesController,
         declaration.countDiscardedVersions(),
         buckets,
-        transactionIds);
+        transactionIds,
+        transactionRanges);
   }
 
   private static BucketLoss describeBucket(
@@ -170,23 +200,8 @@ final class LossPlanner {
   }
 
   private CompletableFuture<List<String>> listTransactions(Declaration declaration) {
-    var groups =
-        new ReplicaInspector.Groups(
-            declaration.verdicts().stream()
-                .map(Verdict::groupId)
-                .collect(toCollection(TreeSet::new)));
-    return Futures.collectAll(
-            declaration.metadata().getMembers().stream()
-                .filter(member -> declaration.runningVersions().containsKey(member.info().id()))
-                .map(
-                    member ->
-                        node.rpcClient()
-                            .call(
-                                member.info().address(),
-                                ReplicaInspector.LIST_TRANSACTIONS,
-                                groups,
-                                LossSurvey.CALL_TIMEOUT_NANOS))
-                .toList())
+    var groups = new ReplicaInspector.Groups(declaration.listGroupIds());
+    return callRunningNodes(declaration, ReplicaInspector.LIST_TRANSACTIONS, groups)
         .thenApply(
             answers ->
                 answers.stream()
@@ -194,6 +209,41 @@ final class LossPlanner {
                     .distinct()
                     .sorted()
                     .toList());
+  }
+
+  private CompletableFuture<List<TransactionLog>> listTransactionLogs(Declaration declaration) {
+    return declaration.verdicts().isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : callRunningNodes(declaration, ReplicaInspector.LIST_TRANSACTION_LOGS, Empty.INSTANCE)
+            .thenApply(
+                answers -> answers.stream().flatMap(answer -> answer.logs().stream()).toList());
+  }
+
+  private <Q, R> CompletableFuture<List<R>> callRunningNodes(
+      Declaration declaration, RpcMethod<Q, R> method, Q request) {
+    return Futures.collectAll(
+        declaration.metadata().getMembers().stream()
+            .map(member -> member.info())
+            .filter(info -> declaration.runningVersions().containsKey(info.id()))
+            .map(
+                info ->
+                    node.rpcClient()
+                        .call(info.address(), method, request, LossSurvey.CALL_TIMEOUT_NANOS))
+            .toList());
+  }
+
+  /** Without a readable cut, the ranges start at the first transactions. */
+  private CompletableFuture<PublishedCut> readLatestCut(Declaration declaration) {
+    if (declaration.verdicts().isEmpty()) {
+      return CompletableFuture.completedFuture(PublishedCut.INITIAL);
+    }
+    var read =
+        history.readBlobStore(
+            () ->
+                new CutLog(history.getReader().getStore(), declaration.metadata().clusterId())
+                    .readLatestCut());
+    return Futures.withTimeout(node.controlLoop(), LossSurvey.CALL_TIMEOUT_NANOS, read)
+        .exceptionally(_ -> PublishedCut.INITIAL);
   }
 
   /** Omits the tables whose history is empty or cannot be read in time. */

@@ -18,6 +18,7 @@ import io.lodestar.raft.RaftLogSummary;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.log.Entries;
 import io.lodestar.server.bucket.transaction.AttemptId;
+import io.lodestar.server.bucket.transaction.TransactionTable;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -45,6 +47,21 @@ final class ReplicaInspector {
   record NodeLogs(long startId, List<ReplicaLog> logs) {}
 
   record Transactions(List<String> ids) {}
+
+  /** What a replica that has prepared a transaction knows of its transactions. */
+  record TransactionLog(
+      long groupId, long firstPrepareOffset, long endOffset, List<Integer> linkedTableIds) {
+    /** Covers the offsets of two replicas. */
+    TransactionLog merge(TransactionLog other) {
+      return new TransactionLog(
+          groupId,
+          Math.min(firstPrepareOffset, other.firstPrepareOffset),
+          Math.max(endOffset, other.endOffset),
+          linkedTableIds);
+    }
+  }
+
+  record TransactionLogs(List<TransactionLog> logs) {}
 
   record ReadTails(Set<Long> groupIds, int maxChangeCount) {}
 
@@ -66,6 +83,9 @@ final class ReplicaInspector {
   /** Gives the unfinished transactions of any local bucket that involve one of the groups. */
   static final RpcMethod<Groups, Transactions> LIST_TRANSACTIONS =
       RpcMethod.of("node.listTransactions", Groups.class, Transactions.class, Permission.NODE);
+
+  static final RpcMethod<Empty, TransactionLogs> LIST_TRANSACTION_LOGS =
+      RpcMethod.of("node.listTransactionLogs", Empty.class, TransactionLogs.class, Permission.NODE);
 
   static final RpcMethod<StartLogs, Empty> START_LOGS =
       RpcMethod.of("node.startLogs", StartLogs.class, Empty.class, Permission.NODE);
@@ -99,6 +119,14 @@ final class ReplicaInspector {
                         bucket -> completedFuture(listTransactions(bucket, request.groupIds())))
                     .thenApply(
                         ids -> new Transactions(ids.stream().flatMap(List::stream).toList())));
+    node.rpcServer()
+        .register(
+            LIST_TRANSACTION_LOGS,
+            (_, _) ->
+                mapBuckets(_ -> true, ReplicaInspector::readTransactionLog)
+                    .thenApply(
+                        logs ->
+                            new TransactionLogs(logs.stream().flatMap(Optional::stream).toList())));
     node.rpcServer().register(START_LOGS, (request, _) -> startLogs(request));
   }
 
@@ -119,6 +147,22 @@ final class ReplicaInspector {
         .stream()
         .map(AttemptId::toString)
         .toList();
+  }
+
+  private static CompletableFuture<Optional<TransactionLog>> readTransactionLog(Bucket bucket) {
+    TransactionTable table = bucket.getTransactionTable();
+    if (!table.hasEverPrepared()) {
+      return completedFuture(Optional.empty());
+    }
+    return readTail(bucket, 0)
+        .thenApply(
+            tail ->
+                Optional.of(
+                    new TransactionLog(
+                        bucket.getGroupId(),
+                        table.getFirstPrepareOffset(),
+                        tail.endOffset(),
+                        List.copyOf(table.getLinkedTableIds()))));
   }
 
   private CompletableFuture<Empty> startLogs(StartLogs request) {

@@ -42,6 +42,10 @@ public final class TransactionChecker {
       operations = attempt.operations();
     }
 
+    boolean isPartial() {
+      return !changesByIndex.isEmpty() && changesByIndex.size() < operations.size();
+    }
+
     @Override
     public String toString() {
       return "transaction %d (%s, operations %s, changes %s)"
@@ -66,6 +70,19 @@ public final class TransactionChecker {
     selectEvents(events, StockLookup.class).forEach(checker::checkLookup);
     selectEvents(events, StockCut.class).forEach(checker::checkCut);
     return checker.findings;
+  }
+
+  /** Returns the changes of each transaction that lacks some, by its id. */
+  public static Map<Long, List<StockChange>> findPartialTransactions(
+      List<? extends TransactionEvent> events) {
+    var checker = new TransactionChecker();
+    selectEvents(events, TransactionAttempt.class).forEach(checker::addAttempt);
+    selectEvents(events, StockChange.class).forEach(checker::addChange);
+    Map<Long, List<StockChange>> changes = new TreeMap<>();
+    checker.submissions.values().stream()
+        .filter(Submission::isPartial)
+        .forEach(partial -> changes.put(partial.id, List.copyOf(partial.changesByIndex.values())));
+    return changes;
   }
 
   private static <T> Stream<T> selectEvents(List<?> events, Class<T> type) {
@@ -158,7 +175,7 @@ public final class TransactionChecker {
   private void checkOutcome(Submission submission) {
     TransactionOutcome outcome = submission.outcome;
     int changeCount = submission.changesByIndex.size();
-    if (changeCount > 0 && changeCount < submission.operations.size()) {
+    if (submission.isPartial()) {
       addViolation("only some operations applied of %s", submission);
     }
     if (outcome.status() == Status.APPLIED) {

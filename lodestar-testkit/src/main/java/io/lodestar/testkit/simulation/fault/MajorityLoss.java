@@ -1,6 +1,8 @@
 package io.lodestar.testkit.simulation.fault;
 
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
@@ -74,7 +76,9 @@ final class MajorityLoss {
     return nodes.stream().skip(2).findFirst();
   }
 
-  void run(Workload workload, RandomLoad.Shape shape) {
+  /** Returns the plans that the operator has seen. */
+  @CanIgnoreReturnValue
+  List<LossPlan> run(Workload workload, RandomLoad.Shape shape) {
     if (nodes.isEmpty()) {
       nodes.addAll(cluster.getNodes());
       Collections.shuffle(nodes, random);
@@ -107,6 +111,7 @@ final class MajorityLoss {
           return remainingCrashCount == 0 && cluster.isFullyReplicated(3);
         });
     workload.restartAdminClient();
+    return operator.getPlans();
   }
 
   /** Destroys {@code victims}, ends the load and the other faults, and heals the network. */

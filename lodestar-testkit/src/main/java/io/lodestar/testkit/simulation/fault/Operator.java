@@ -38,11 +38,17 @@ final class Operator {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final Lodestar client;
+  private final List<LossPlan> plans = new ArrayList<>();
 
   Operator(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
     this.workload = workload;
     client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+  }
+
+  /** Returns the plans that this operator has tried to apply. */
+  List<LossPlan> getPlans() {
+    return plans;
   }
 
   /** Waits until the status shows every running node that has joined the cluster as live. */
@@ -123,6 +129,7 @@ final class Operator {
               workload.await(
                   "the loss is planned",
                   getContext(client).call(LossRpcs.PLAN_LOSS, new LossRpcs.PlanLoss(nodeIds)));
+          plans.add(plan);
           var request = new LossRpcs.ApplyPlan(nodeIds, plan.id());
           try {
             workload.await(

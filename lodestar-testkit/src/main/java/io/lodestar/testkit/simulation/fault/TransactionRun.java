@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.Admin;
 import io.lodestar.client.internal.transaction.TransactionAdmin;
+import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.SchemaChange;
@@ -158,16 +159,21 @@ final class TransactionRun {
     simulation.schedule(Duration.ofSeconds(2), filler::stop);
   }
 
-  /** Transactions may be lost or incomplete, but none may apply twice or keep its rows. */
+  /**
+   * Transactions may be lost or incomplete, but none may apply twice, keep its rows or be missing
+   * from the plan.
+   */
   private RandomRun.Summary runWithDeclaredLoss() {
-    new MajorityLoss(cluster, random.nextBoolean())
-        .run(workload, new RandomLoad.Shape(2, 4, 10, Duration.ofMillis(200)));
+    List<LossPlan> plans =
+        new MajorityLoss(cluster, random.nextBoolean())
+            .run(workload, new RandomLoad.Shape(2, 4, 10, Duration.ofMillis(200)));
     load.stop(/* killsClients= */ true);
     cluster.pollUntil(
         "the transactions in doubt are resolved",
         () -> resolveDoubts() && findUnfinishedBucket().isEmpty());
     load.readChanges();
     publishedCuts.awaitFinalCut(load.getEvents());
+    LossPlanChecker.checkRanges(load.getEvents(), plans);
     List<TransactionEvent> events = new ArrayList<>();
     for (TransactionEvent event : load.getEvents()) {
       if (event instanceof TransactionAttempt attempt) {
