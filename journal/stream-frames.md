@@ -52,7 +52,7 @@ encoder was not rewritten.
 The encoder now stages 64 changes and splits them one column at a time, as [the Parquet writer](parquet-writer.md#second-round) does. In 31 alternating rounds in one process on a busy machine, with batches of 8 to 23 changes,
 it took 753 ns per change instead of 897, and the median ratio was 0.85. The frames are the same bytes. LZ4 is now 70% of the encoder.
 
-A reader used to grant credit for every 128 KiB, and now does so for every quarter of its window, which is 1 MiB on a small cluster. Receiving those grants had been 8% of the stream loop's samples. The gain was not measured by itself.
+A reader used to grant credit for every 128 KiB, and now does so for every quarter of its window, which is 1 MiB on a small cluster.
 
 **The floor is the kernel's.** One thread that sent the job's frames to 36 loopback sockets took this CPU time, in three rounds:
 
@@ -75,3 +75,11 @@ Nothing beat LZ4 either. These are medians of 25 alternating rounds on sections 
 | zstd 1, minimum match 6 | 3.29; 34% | 3.23; 41% |
 
 A byte of text goes to 15 readers, so zstd's smaller frames save the kernel about what its search costs, and sending no compressed text at all costs about what LZ4 does.
+
+## Live frames on loopback
+
+The send window cut each reader's publication into pieces of 64 KiB, each with a `getsockopt`, a `send` and a wake-up. Live frames to a reader on the node's own machine now bypass it, since no link queues them.
+**That helps gateways and one-machine benchmarks; a remote reader still pays for the pieces.**
+
+One node served 36 readers that discarded their blocks, at 120,000 to 170,000 writes/s on an overloaded machine. The stream loop's samples, in units of LZ4's in the same run, were 2.8 and 3.6 with the window, and 2.4 without. The first of those runs
+had the smaller grants of credit, and a tenth of the second was catching up. So the gain is between 0.1 and 0.5 µs per change. Receiving credit fell from 6% of the loop to 2 or 3%.

@@ -29,7 +29,9 @@ public final class BulkConnection extends BulkFlow {
 
   /** Must directly precede the send of a frame of {@code length} bytes. */
   public void holdNextFrame(TrafficClass trafficClass, int length) {
-    if (!holding && length > MAX_UNHELD_BYTES) {
+    // Without a link there is no queue to bound, and each piece of a frame costs a wake-up.
+    boolean bypassesWindow = trafficClass == TrafficClass.LIVE_STREAM && connection.isLoopback();
+    if (!holding && length > MAX_UNHELD_BYTES && !bypassesWindow) {
       holding = true;
       releasedByteCount = connection.getSentByteCount();
       connection.setSendLimit(releasedByteCount);
