@@ -22,9 +22,9 @@ It is under `tables/CLUSTER_ID/`, because the runbook's backup and the S3 polici
 One cut of all tables with transactions is simpler, but a scratch table with one replica on a dead node would block the checkout's history. And it would still have to ask every other table whether it has just had its first transaction.
 
 So a bucket remembers the tables of its coordinators and participants, and reports them with its offset. A cut is complete if those are all among its tables; otherwise the group grows and the request is repeated.
-Carrying the links through tiering was rejected: they would arrive up to a round late, so a group that gains a table in each round would never get a cut.
+Using the links that tiering carries was rejected: they arrive up to a round late, so a group that gains a table in each round would never get a cut.
 
-Tiering carries only each bucket's offset at its first prepare. That tells the controller and the readers which tables need cuts, in the same commit as their first transaction. It is also a cut itself, which serves until the first one is published.
+Tiering also carries each bucket's offset at its first prepare. That tells the controller and the readers which tables need cuts, in the same commit as their first transaction. It is also a cut itself, which serves until the first one is published.
 
 ## Hard cases
 
@@ -34,11 +34,15 @@ Tiering carries only each bucket's offset at its first prepare. That tells the c
 | A controller failover | The oldest pending cut of each group is stored beside the newest published one. **The first version kept them only in memory,** so terms shorter than a tiering interval published nothing. Two elections in a run on 4,000 buckets showed that. |
 | A declared loss reuses offsets | A cut is published only if the head's epochs have the same changes below its offsets. |
 | Retention | It stops at the newest published cut. Compaction keeps offsets, and a read below the newest base starts from an older one. |
-| A drop | The table has no position until every group has been cut after its removal, and then its end. Its links are gone with its buckets, so any group could share its last transactions. The ids of dropped tables stay in the object. |
+| A drop | The table has no position until its linked tables have been cut after its removal, and then its end. Its last head has those links, and its replicas stay until a written cut has them. The ids of dropped tables stay in the object. |
 | A renaming or a schema change | Cuts have ids and offsets only. |
 | A backup has cuts that are newer than its markers, and each marker is from another time | A restore takes the newest cut that the heads of the whole group reach, so separate restores agree. |
 | A backup lacks the cuts, or they were blocked for long | Falling back silently would restore an empty table. A restore refuses to lose more than five minutes. |
 | `--as-of` | Comparing offsets with that time's would let an idle table choose a later cut than its partner. The group has one time bound instead, which is its last change if it is idle. |
+
+**An independent tester (a model) found two wrong answers in the first version,** both with drops. A participant was linked only to its coordinator's table, so dropping that table separated the other two of a transaction.
+A prepare now names all tables if there are more than two. And only the leader's memory knew that a dropped table had had transactions, so after a failover it was restored empty beside its partner.
+I had noticed a variant of that case, and had wrongly judged it too rare to handle.
 
 ## Spark
 

@@ -74,7 +74,7 @@ class CutLogTest {
   }
 
   private void writeCut(long id) {
-    var cut = new PublishedCut(id, new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+    var cut = new PublishedCut(id, new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
     log.writeCut(cut);
     log.writeLatest(new CutLog.Latest(cut, List.of()));
   }

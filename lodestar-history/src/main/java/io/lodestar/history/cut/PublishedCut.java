@@ -16,21 +16,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the time of publication in microseconds, which ascends
  * @param tables by table id
- * @param droppingTableIds dropped tables without a position, since the other tables may have passed
- *     their last one and may lack their last transactions
+ * @param droppingTables the linked tables of each dropped table that has no position, since those
+ *     may have passed its last one and may lack its last transactions
  * @param droppedTableIds dropped tables whose position is their end
  */
 public record PublishedCut(
     long id,
     SortedMap<Integer, TableCut> tables,
-    SortedSet<Integer> droppingTableIds,
+    SortedMap<Integer, SortedSet<Integer>> droppingTables,
     SortedSet<Integer> droppedTableIds) {
   /** The cut before all transactions, which is never stored. */
   public static final PublishedCut INITIAL =
       new PublishedCut(
           0,
           Collections.emptySortedMap(),
-          Collections.emptySortedSet(),
+          Collections.emptySortedMap(),
           Collections.emptySortedSet());
 
   /**
@@ -58,7 +58,7 @@ public record PublishedCut(
     TableCut entry = findTable(head.table());
     if (entry != null) {
       return entry.endOffsets();
-    } else if (droppingTableIds.contains(head.table().id())) {
+    } else if (droppingTables.containsKey(head.table().id())) {
       return null;
     }
     return droppedTableIds.contains(head.table().id())

@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -16,14 +18,20 @@ import java.util.stream.IntStream;
  * @param offsets exclusive end offsets
  * @param timestamps the timestamp of the change before each offset, or 0
  * @param logs by bucket; only the end of history has them, and not in format version 1
+ * @param linkedTableIds likewise, the tables of the transactions below the offsets
  */
-public record Frontier(long[] offsets, long[] timestamps, SortedMap<Integer, LogSummary> logs) {
+public record Frontier(
+    long[] offsets,
+    long[] timestamps,
+    SortedMap<Integer, LogSummary> logs,
+    SortedSet<Integer> linkedTableIds) {
   public Frontier {
+    linkedTableIds = Objects.requireNonNullElse(linkedTableIds, Collections.emptySortedSet());
     logs = Objects.requireNonNullElse(logs, Collections.emptySortedMap());
   }
 
   public Frontier(long[] offsets, long[] timestamps) {
-    this(offsets, timestamps, Collections.emptySortedMap());
+    this(offsets, timestamps, Collections.emptySortedMap(), Collections.emptySortedSet());
   }
 
   public static Frontier createEmpty(int bucketCount) {
@@ -62,8 +70,14 @@ public record Frontier(long[] offsets, long[] timestamps, SortedMap<Integer, Log
     long[] newOffsets = offsets.clone();
     long[] newTimestamps = timestamps.clone();
     SortedMap<Integer, LogSummary> newLogs = new TreeMap<>(logs);
+    SortedSet<Integer> newLinks = new TreeSet<>(linkedTableIds);
     for (ChangelogFile file : files) {
-      file.logs().forEach((bucket, log) -> newLogs.merge(bucket, log, LogSummary::mergeLater));
+      file.logs()
+          .forEach(
+              (bucket, log) -> {
+                newLinks.addAll(log.linkedTableIds());
+                newLogs.put(bucket, newLogs.getOrDefault(bucket, LogSummary.EMPTY).mergeLater(log));
+              });
       for (FileRange range : file.ranges()) {
         checkArgument(
             range.startOffset() == newOffsets[range.bucket()],
@@ -75,6 +89,6 @@ public record Frontier(long[] offsets, long[] timestamps, SortedMap<Integer, Log
         newTimestamps[range.bucket()] = range.maxTimestamp();
       }
     }
-    return new Frontier(newOffsets, newTimestamps, newLogs);
+    return new Frontier(newOffsets, newTimestamps, newLogs, newLinks);
   }
 }

@@ -23,6 +23,7 @@ import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.plan.RangeIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -223,6 +224,6 @@ public final class HistoryLinker {
     // The copy has the same timestamps, but starts a log of its own.
     SortedMap<Integer, LogSummary> logs = new TreeMap<>(source.getHead().tiered().logs());
     logs.replaceAll((_, log) -> new LogSummary(0, log.unreliableTimes(), TermLog.EMPTY));
-    return new Frontier(offsets, timestamps, logs);
+    return new Frontier(offsets, timestamps, logs, Collections.emptySortedSet());
   }
 }

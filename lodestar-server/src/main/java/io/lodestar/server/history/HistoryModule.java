@@ -216,11 +216,18 @@ final class HistoryModule implements ControllerModule {
     }
   }
 
-  /** A restore takes the table's definition from its newest commit, so there must be one. */
+  /**
+   * A restore takes the table's definition from its newest commit, so there must be one. It also
+   * needs the drop of a table with transactions in the cuts.
+   */
   @Override
   public boolean isDefinitionStored(TableInfo table) {
     Commit commit = leader == null ? null : leader.getPublisher(table.id()).findMarkedCommit();
-    return commit != null && commit.head().sequence() > 0 && commit.head().table().equals(table);
+    return commit != null
+        && commit.head().sequence() > 0
+        && commit.head().table().equals(table)
+        && (!requireNonNull(controller).getMetadata().isTableDropped(table.id())
+            || getLeader().getCuts().tryRecordDrop(commit.head()));
   }
 
   /** The lost replicas may have been the only ones with the fence of a dropped table. */

@@ -4,6 +4,7 @@ import io.lodestar.core.history.TermLog;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.schema.Schema;
+import java.util.List;
 
 /**
  * The changes of a led bucket, below {@code endOffset}, that may not be accepted yet.
@@ -22,6 +23,7 @@ record Backlog(
     UnreliableTimes unreliableTimes,
     TermLog terms,
     long firstPrepareOffset,
+    List<Integer> linkedTableIds,
     boolean isInherited) {
   int getBucket() {
     return GroupIds.getBucket(groupId);

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,7 @@ final class FileJob {
   private final List<Input> written = new ArrayList<>();
   private final List<Backlog> remaining = new ArrayList<>();
   private final SortedMap<Integer, LogSummary> logs = new TreeMap<>();
+  private final Set<Integer> linkedTableIds = new HashSet<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private @Nullable Schema schema;
   private @Nullable ChangelogFileWriter writer;
@@ -235,10 +238,19 @@ final class FileJob {
       return false;
     }
     byteCount += inputBytes;
+    // The file names each linked table once.
+    List<Integer> newLinks =
+        logs.containsKey(backlog.getBucket())
+            ? requireNonNull(logs.get(backlog.getBucket())).linkedTableIds()
+            : backlog.linkedTableIds().stream().filter(linkedTableIds::add).toList();
     logs.put(
         backlog.getBucket(),
         new LogSummary(
-            logChecksum, backlog.unreliableTimes(), backlog.terms(), backlog.firstPrepareOffset()));
+            logChecksum,
+            backlog.unreliableTimes(),
+            backlog.terms(),
+            backlog.firstPrepareOffset(),
+            newLinks));
     if (written.isEmpty() || written.getLast().backlog().groupId() != backlog.groupId()) {
       written.add(inputs.element());
     }

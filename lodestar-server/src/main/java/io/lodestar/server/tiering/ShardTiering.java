@@ -324,6 +324,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         changelog.getUnreliableTimes(),
         changelog.getTerms().selectPublished(endOffset),
         changelog.getFirstPrepareOffset(),
+        List.copyOf(changelog.getLinkedTableIds()),
         !changelog.isLeader() || startOffset < inheritedEndOffsets.get(groupId));
   }
 }

@@ -90,6 +90,7 @@ public final class Entries {
   public static final int TRANSACTION_KEY = 37;
   public static final int CUT_NUMBER = 38;
   public static final int DISMISSAL = 39;
+  public static final int TABLE_LINK = 40;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
   public static final int OPERATION_FLAG = 4;

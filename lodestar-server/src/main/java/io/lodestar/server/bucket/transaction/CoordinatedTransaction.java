@@ -2,10 +2,13 @@ package io.lodestar.server.bucket.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.protocol.TransactionPart;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.server.bucket.request.Responder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,6 +59,9 @@ final class CoordinatedTransaction {
   /** Ascending. The other arrays and sets use its indexes. */
   final long[] groupIds;
 
+  /** See {@link TransactionMessage.Prepare}. */
+  final long[] tableIds;
+
   final long[] prepareIndexes;
   final long[] offsets;
   final long startNanos;
@@ -94,8 +100,18 @@ final class CoordinatedTransaction {
     this.attempt = attempt;
     this.groupIds = groupIds;
     this.startNanos = startNanos;
+    tableIds = listTableIds(groupIds);
     prepareIndexes = new long[groupIds.length];
     offsets = new long[groupIds.length];
+  }
+
+  /** With two tables, the coordinator's records link both, and a drop of either leaves no pair. */
+  private static long[] listTableIds(long[] groupIds) {
+    var tableIds = new LongArraySet(2);
+    for (long groupId : groupIds) {
+      tableIds.add(GroupIds.getTableId(groupId));
+    }
+    return tableIds.size() > 2 ? tableIds.toLongArray() : LongArrays.EMPTY_ARRAY;
   }
 
   void setDecision(CommitDecision newDecision) {

@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket.transaction;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 
 /** One attempt at a participant's leader, from the arrival of its prepare until its release. */
@@ -26,6 +27,7 @@ final class Participation {
   final long startNanos;
   Phase phase;
   byte[] write;
+  long[] tableIds = LongArrays.EMPTY_ARRAY;
   boolean isProbe;
   boolean isPrefetched;
   boolean isInDoubt;

@@ -369,7 +369,8 @@ final class TransactionCoordinator {
         transaction.phase != Phase.PREPARING,
         request.seniority,
         request.parts.get(part).schemaId(),
-        request.parts.get(part).write());
+        request.parts.get(part).write(),
+        transaction.tableIds);
   }
 
   private void recordVote(CoordinatedTransaction transaction, int part, Vote vote) {

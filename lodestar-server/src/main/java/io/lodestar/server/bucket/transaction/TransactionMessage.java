@@ -42,7 +42,11 @@ public sealed interface TransactionMessage {
     }
   }
 
-  /** Asks for a vote. A probe gets the same answers and renews claims, but reserves nothing. */
+  /**
+   * Asks for a vote. A probe gets the same answers and renews claims, but reserves nothing.
+   *
+   * @param tableIds all tables of the transaction if it has more than two, else none
+   */
   @SuppressWarnings("ArrayRecordComponent")
   record Prepare(
       AttemptId attempt,
@@ -50,7 +54,8 @@ public sealed interface TransactionMessage {
       boolean isProbe,
       Seniority seniority,
       int schemaId,
-      byte[] write)
+      byte[] write,
+      long[] tableIds)
       implements Command {}
 
   /** Applies the prepare at {@code prepareIndex}, and no later copy of it. */

@@ -40,6 +40,7 @@ public final class TransactionMessageCodec {
         prepare.seniority().write(output);
         output.writeVarInt(prepare.schemaId());
         output.writeSizedBytes(prepare.write());
+        output.writeVarLongs(prepare.tableIds());
       }
       case Commit commit -> {
         output.writeByte(COMMIT);
@@ -88,7 +89,8 @@ public final class TransactionMessageCodec {
               input.readBoolean(),
               Seniority.read(input),
               input.readVarInt(),
-              input.readSizedBytes());
+              input.readSizedBytes(),
+              input.readVarLongs());
       case COMMIT ->
           new Commit(attempt, groupId, input.readVarLong(), input.readVarLong(), input.readLong());
       case RELEASE -> new Release(attempt, groupId, input.readVarLong());

@@ -279,6 +279,7 @@ final class TransactionParticipant {
             prepare.write(),
             scope.getNanoTime());
     participation.isProbe = prepare.isProbe();
+    participation.tableIds = prepare.tableIds();
     participations.put(prepare.attempt(), participation);
     enqueue(prepareQueue, participation);
   }
@@ -440,6 +441,7 @@ final class TransactionParticipant {
     participation.sequence = nextSequence++;
     participation.cutNumber = cuts.getCutNumber();
     holdRows(participation, intents, nowNanos);
+    scope.table().logNewLinks(scope.entry().getRecords(), participation.tableIds);
     TransactionTable.logPrepare(
         scope.entry().getRecords(),
         participation.attempt,

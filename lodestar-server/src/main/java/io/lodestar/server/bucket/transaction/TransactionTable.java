@@ -179,6 +179,16 @@ public final class TransactionTable implements BucketStateModule {
     startRecord(records, Entries.DISMISSAL, attempt);
   }
 
+  /** Links {@code tableIds} directly, since the coordinator's table may be dropped. */
+  void logNewLinks(ByteWriter records, long[] tableIds) {
+    for (long tableId : tableIds) {
+      if (!linkedTableIds.contains((int) tableId)) {
+        records.writeByte(Entries.TABLE_LINK);
+        records.writeVarInt((int) tableId);
+      }
+    }
+  }
+
   static void logCutNumber(ByteWriter records, long cutNumber) {
     records.writeByte(Entries.CUT_NUMBER);
     records.writeVarLong(cutNumber);
@@ -193,7 +203,8 @@ public final class TransactionTable implements BucketStateModule {
       Entries.DECISION,
       Entries.COMPLETION,
       Entries.DISMISSAL,
-      Entries.CUT_NUMBER
+      Entries.CUT_NUMBER,
+      Entries.TABLE_LINK
     };
   }
 
@@ -201,6 +212,7 @@ public final class TransactionTable implements BucketStateModule {
   public void applyRecord(int kind, ByteReader input, AppliedEntry entry) {
     switch (kind) {
       case Entries.CUT_NUMBER -> cutNumber = Math.max(cutNumber, input.readVarLong());
+      case Entries.TABLE_LINK -> linkedTableIds.add(input.readVarInt());
       case Entries.PREPARE -> applyPrepare(input, entry);
       case Entries.RESOLUTION -> applyResolution(input);
       case Entries.RELEASE -> {

@@ -63,7 +63,8 @@ public final class RangeRewriter {
                 0,
                 changelog.getUnreliableTimes(),
                 changelog.getTerms().selectPublished(request.range().endOffset()),
-                changelog.getFirstPrepareOffset()));
+                changelog.getFirstPrepareOffset(),
+                List.copyOf(changelog.getLinkedTableIds())));
     TableStore store = history.reader().getStore().getTable(request.tableUuid());
     String name =
         new ObjectNames(request.stamp(), history.loop().getRandom().nextLong()).newChangelogName();

@@ -8,6 +8,7 @@ import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.cut.CutLog;
+import io.lodestar.history.cut.PublishedCut;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.concurrent.Futures;
@@ -63,6 +64,24 @@ public final class CutPublisher {
       newTableIds.add(head.table().id());
       loadLatestCut();
     }
+  }
+
+  /**
+   * Returns whether a written cut has the drop of the table whose last head is {@code head}, and
+   * otherwise has that written. No later leader could find that head by the table's id.
+   */
+  public boolean tryRecordDrop(Head head) {
+    observeHead(head);
+    if (head.cutLogId() == null || parts == null) {
+      return head.cutLogId() == null;
+    }
+    int tableId = head.table().id();
+    Set<Integer> linkedIds = head.tiered().linkedTableIds();
+    parts.writer().startDrop(tableId, linkedIds);
+    PublishedCut published = parts.writer().getPublished();
+    Set<Integer> writtenIds = published.droppingTables().get(tableId);
+    return published.droppedTableIds().contains(tableId)
+        || (writtenIds != null && writtenIds.containsAll(linkedIds));
   }
 
   /** Returns the offsets up to which the history of {@code head} may expire. */

@@ -1,5 +1,6 @@
 package io.lodestar.server.history.cut;
 
+import com.google.common.collect.Sets;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.cut.CutLog;
 import io.lodestar.history.cut.PendingCut;
@@ -8,6 +9,7 @@ import io.lodestar.history.cut.PublishedCut.TableCut;
 import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.history.commit.LeaderContext;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -25,7 +27,7 @@ final class CutWriter {
   private final CutLog log;
   private final Backoff backoff;
   private final SortedMap<Integer, TableCut> tables;
-  private final SortedSet<Integer> droppingTableIds;
+  private final SortedMap<Integer, SortedSet<Integer>> droppingTables;
   private final SortedSet<Integer> droppedTableIds;
   private PublishedCut published;
   private List<PendingCut> writtenPendingCuts;
@@ -41,7 +43,7 @@ final class CutWriter {
     published = latest.cut();
     writtenPendingCuts = latest.pendingCuts();
     tables = new TreeMap<>(published.tables());
-    droppingTableIds = new TreeSet<>(published.droppingTableIds());
+    droppingTables = new TreeMap<>(published.droppingTables());
     droppedTableIds = new TreeSet<>(published.droppedTableIds());
     backoff = new Backoff(context.getLoop(), "Writing a cut", context.getService().getTickNanos());
     nextThinningNanos = context.getLoop().getNanoTime();
@@ -65,11 +67,11 @@ final class CutWriter {
   }
 
   boolean hasDroppedTable(int tableId) {
-    return droppingTableIds.contains(tableId) || droppedTableIds.contains(tableId);
+    return droppingTables.containsKey(tableId) || droppedTableIds.contains(tableId);
   }
 
-  List<Integer> listDroppingTableIds() {
-    return List.copyOf(droppingTableIds);
+  SortedMap<Integer, SortedSet<Integer>> copyDroppingTables() {
+    return new TreeMap<>(droppingTables);
   }
 
   void putTable(int tableId, TableCut entry) {
@@ -77,23 +79,28 @@ final class CutWriter {
     changeCount++;
   }
 
-  void startDrop(int tableId) {
-    if (!hasDroppedTable(tableId)) {
+  /** Takes the position from a dropped table, and notes {@code linkedTableIds} for it. */
+  void startDrop(int tableId, Set<Integer> linkedTableIds) {
+    SortedSet<Integer> knownIds = droppingTables.get(tableId);
+    if (!droppedTableIds.contains(tableId)
+        && (knownIds == null || !knownIds.containsAll(linkedTableIds))) {
       tables.remove(tableId);
-      droppingTableIds.add(tableId);
+      droppingTables.put(
+          tableId,
+          new TreeSet<>(knownIds == null ? linkedTableIds : Sets.union(knownIds, linkedTableIds)));
       changeCount++;
     }
   }
 
   void finishDrop(int tableId) {
-    droppingTableIds.remove(tableId);
+    droppingTables.remove(tableId);
     droppedTableIds.add(tableId);
     changeCount++;
   }
 
   /** A forced recovery can undo a drop, or give a table's id to another. */
   void forgetDrop(int tableId) {
-    if (droppingTableIds.remove(tableId) || droppedTableIds.remove(tableId)) {
+    if (droppingTables.remove(tableId) != null || droppedTableIds.remove(tableId)) {
       changeCount++;
     }
   }
@@ -130,7 +137,7 @@ final class CutWriter {
             : new PublishedCut(
                 Math.max(published.id() + 1, context.getTimeMicros()),
                 new TreeMap<>(tables),
-                new TreeSet<>(droppingTableIds),
+                copyDroppingTables(),
                 new TreeSet<>(droppedTableIds));
     return context
         .runSmallTask(

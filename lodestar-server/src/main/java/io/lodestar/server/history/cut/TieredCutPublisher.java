@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /** Passes each pending cut to the writer once tiering has reached it. */
@@ -125,7 +126,7 @@ final class TieredCutPublisher {
                       position.endOffsets()));
             });
     for (int tableId : cut.droppedTableIds()) {
-      writer.startDrop(tableId);
+      writer.startDrop(tableId, Set.of());
       groups.removeDroppedTable(group, tableId);
     }
     if (cut.positions().keySet().containsAll(group.tableIds)) {
@@ -133,17 +134,32 @@ final class TieredCutPublisher {
     }
   }
 
-  /** Any group may share a dropped table's last transactions, whose links are gone with it. */
+  /** A dropped table's position is its end once its linked tables have all of its transactions. */
   private void finishDrops() {
-    for (int tableId : writer.listDroppingTableIds()) {
-      if (!getMetadata().tables().containsKey(tableId)) {
-        long removalNanos =
-            removalNanosByTableId.computeIfAbsent(tableId, _ -> context.getLoop().getNanoTime());
-        if (groups.listGroups().stream().allMatch(group -> group.isCovered(removalNanos))) {
-          removalNanosByTableId.remove(tableId);
-          writer.finishDrop(tableId);
-        }
+    writer
+        .copyDroppingTables()
+        .forEach(
+            (tableId, linkedTableIds) -> {
+              if (!getMetadata().tables().containsKey(tableId)) {
+                tryFinishDrop(tableId, linkedTableIds);
+              }
+            });
+  }
+
+  private void tryFinishDrop(int tableId, Set<Integer> linkedTableIds) {
+    long removalNanos =
+        removalNanosByTableId.computeIfAbsent(tableId, _ -> context.getLoop().getNanoTime());
+    boolean isCovered = true;
+    for (int linkedId : linkedTableIds) {
+      if (getMetadata().findTable(linkedId) == null) {
+        writer.startDrop(linkedId, Set.of());
+      } else {
+        isCovered &= groups.openGroup(linkedId).isCovered(removalNanos);
       }
+    }
+    if (isCovered) {
+      removalNanosByTableId.remove(tableId);
+      writer.finishDrop(tableId);
     }
   }
 

@@ -243,7 +243,8 @@ public final class TableHistory {
         + file.name().length()
         + 192L * file.ranges().size()
         + file.logs().values().stream()
-            .mapToLong(log -> 24 + 33L * log.terms().terms().size())
+            .mapToLong(
+                log -> 27 + 11L * log.linkedTableIds().size() + 33L * log.terms().terms().size())
             .sum()
         + file.logs().values().stream()
             .map(LogSummary::unreliableTimes)

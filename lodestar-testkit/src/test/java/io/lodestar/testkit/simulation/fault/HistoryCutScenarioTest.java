@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
 import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.Table;
+import io.lodestar.client.Transaction;
 import io.lodestar.client.TransactionResult;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.HealthProblem;
@@ -36,6 +38,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores and published cuts of tables that transactions write. */
 class HistoryCutScenarioTest extends BasketScenario {
@@ -282,7 +286,7 @@ class HistoryCutScenarioTest extends BasketScenario {
     List<Map<String, byte[]>> backups = new ArrayList<>();
     for (BooleanSupplier condition :
         List.<BooleanSupplier>of(
-            () -> !openLog().readLatestCut().droppingTableIds().isEmpty(),
+            () -> !openLog().readLatestCut().droppingTables().isEmpty(),
             () -> !openLog().readLatestCut().droppedTableIds().isEmpty())) {
       cluster.pollUntil("the cut has the next state of the drop", condition);
       backups.add(selectObjects(_ -> true));
@@ -300,6 +304,63 @@ class HistoryCutScenarioTest extends BasketScenario {
     }
     assertThat(restoredCounts.getFirst()).isPositive();
     assertThat(restoredCounts.getLast()).isEqualTo(orderedCount);
+  }
+
+  /** One of the three cases drops the coordinator's table. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void tablesStayLinkedAfterTheDropOfAThird(int droppedIndex) {
+    startCluster(Map.of("tiering.interval", "30s"));
+    List<Table> tables = commitToNewTables("first", "second", "third");
+
+    await(admin.dropAndPurgeTableAsync(tables.remove(droppedIndex).getInfo().name()));
+    Table[] remainingTables = tables.toArray(Table[]::new);
+    PublishedCut last = awaitCutOfAllChanges(remainingTables);
+
+    assertThat(last.listGroup(tables.getFirst().getInfo())).hasSize(2);
+    CutLog log = openLog();
+    assertThat(log.listIds())
+        .map(id -> sumStockAt(log.findCut(id).orElseThrow(), remainingTables))
+        .isSubsetOf(0L, 2L);
+  }
+
+  @Test
+  void tablesThatAreDroppedAroundAFailoverAndBeforeAnyCutKeepTheirTransaction() {
+    startCluster(Map.of());
+    cluster.getBlobs().setFaultInjector((_, location) -> location.contains("/cuts/"));
+    commitToNewTables("first", "second");
+
+    await(admin.dropTableAsync("first"));
+    runSeconds(10);
+    SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    leader.kill();
+    runSeconds(3);
+    leader.start();
+    await(admin.dropTableAsync("second"));
+    runSeconds(10);
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    runSeconds(60);
+
+    assertThat(restoreFirstAndSecond(getNow().minusSeconds(5))).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void droppedTableWaitsForAPartnerWhoseFirstTransactionIsNotTiered() {
+    startCluster(Map.of());
+    Table second = createTable("second", 1);
+    String stalledDirectory = second.getInfo().uuid() + "/changelog/";
+    cluster.getBlobs().setFaultInjector((_, location) -> location.contains(stalledDirectory));
+    commitToTables(List.of(createTable("first", 1), second));
+
+    await(admin.dropTableAsync("first"));
+    runSeconds(10);
+    assertThat(await(admin.listDroppedTablesAsync())).hasSize(1);
+    assertThat(openLog().readLatestCut().droppingTables()).hasSize(1);
+    assertThat(openLog().readLatestCut().droppedTableIds()).isEmpty();
+
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    cluster.pollUntil("the drop ends", () -> openLog().readLatestCut().droppingTables().isEmpty());
+    assertThat(restoreFirstAndSecond(getNow())).containsExactly(1L, 1L);
   }
 
   @Test
@@ -323,6 +384,30 @@ class HistoryCutScenarioTest extends BasketScenario {
     for (long id : log.listIds()) {
       assertThat(sumStockAt(log.findCut(id).orElseThrow(), members)).isEqualTo(UNIT_COUNT);
     }
+  }
+
+  @CanIgnoreReturnValue
+  private List<Table> commitToNewTables(String... names) {
+    List<Table> tables = new ArrayList<>();
+    Arrays.stream(names).forEach(name -> tables.add(createTable(name, 1)));
+    commitToTables(tables);
+    return tables;
+  }
+
+  private void commitToTables(List<Table> tables) {
+    var transaction = new Transaction();
+    tables.forEach(table -> transaction.addWrite(table, TransactionScenario.setStock(1, 1)));
+    await(client.commitTransactionAsync(transaction));
+  }
+
+  /** Returns the stock of each copy. */
+  private List<Long> restoreFirstAndSecond(Instant asOf) {
+    return await(
+            admin.restoreTablesAsync(
+                ImmutableMap.of("a", "first", "b", "second"), createOptions(asOf)))
+        .stream()
+        .map(copy -> sumTieredStock(cluster, copy))
+        .toList();
   }
 
   private List<TableInfo> restoreBoth(String suffix, RestoreOptions options) {

@@ -169,7 +169,13 @@ class TransactionConflictScenarioTest {
       var attempt = new AttemptId(prepare.attempt().groupId(), 0, 0, seniority.startMicros());
       var probe =
           new TransactionMessage.Prepare(
-              attempt, prepare.groupId(), true, seniority, prepare.schemaId(), prepare.write());
+              attempt,
+              prepare.groupId(),
+              true,
+              seniority,
+              prepare.schemaId(),
+              prepare.write(),
+              prepare.tableIds());
       assertThat(bucket.tryHandleTransactionMessage(probe)).isTrue();
       scenario.runMillis(10);
     }
