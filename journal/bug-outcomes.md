@@ -6,11 +6,11 @@ Bugs that were found later are in the [known issues](../docs/reference/known-iss
 
 | Outcome | Bugs |
 |---|---|
-| Right | 18 |
+| Right | 19 |
 | Refused | 31 |
 | The engine's own | 6 |
 | Inherent | 9 |
-| Open | 3 |
+| Open | 2 |
 
 ## Right
 
@@ -36,6 +36,7 @@ The case now gives the right result.
 | [election-starts-repair-early](bugs/election-starts-repair-early.md) | The controller logs when a node went down. | `RepairDelayScenarioTest.briefReturnRestartsDelayDespiteElection` |
 | [stalls-slow-controller-failover](bugs/stalls-slow-controller-failover.md) | The timeout is fixed again, and a deposed leader finishes its commits. | `ExhaustedResourceScenarioTest.controllerReplacesPausedLeaderAfterRepeatedStalls` |
 | [stalled-http-reader-keeps-slot](bugs/stalled-http-reader-keeps-slot.md) | The slot is freed within a stated time. | `LostClientTest.stalledClientWithClosedWindowYieldsNeededSlot` |
+| [cut-link-fails-http-requests](bugs/cut-link-fails-http-requests.md) | Another node relays the requests. | `OpenBugScenarioTest.gatewayServesEveryBucketWhileOneLinkIsCut` |
 
 ## Refused
 
@@ -110,6 +111,5 @@ It is a [known issue](../docs/reference/known-issues.md), and its test is expect
 
 | Bug | Note | Tests |
 |---|---|---|
-| [cut-link-fails-http-requests](bugs/cut-link-fails-http-requests.md) | HTTP requests have no relay around a cut link. | `OpenBugScenarioTest.gatewayServesEveryBucketWhileOneLinkIsCut` |
 | [idle-index-fsync-hands-over-late](bugs/idle-index-fsync-hands-over-late.md) | The handover takes 10 s if no request waits. | `IndexStallScenarioTest.leaderHandsOverWhenFsyncThatDelaysNoWriteHangs` |
 | [graceful-stop-resets-connections](bugs/graceful-stop-resets-connections.md) | A connection in its handshake is reset. | `GracefulStopTest.answersRequestInTheAcceptQueue` |

@@ -42,7 +42,15 @@ class ModuleBoundaryTest {
   private static final List<List<String>> SERVER_LAYERS =
       List.of(
           List.of(
-              "concurrent", "config", "clock", "context", "http", "network", "placement", "quota"),
+              "concurrent",
+              "config",
+              "clock",
+              "context",
+              "http",
+              "network",
+              "placement",
+              "quota",
+              "relay"),
           List.of("replication"),
           List.of("bucket", "controller", "frontend", "shard"),
           List.of("history", "tiering", "stream", "rebuild", "audit", "transaction", "expiry"),

@@ -32,6 +32,9 @@ public final class FrameType {
   /** See {@link ShardSwitch}. */
   public static final int SHARD_SWITCH = 22;
 
+  /** Makes a network thread pass the rest of its connection to another node. */
+  public static final int RELAY = 23;
+
   // 32 to 47: streams. See io.lodestar.core.stream.StreamFrames.
 
   public static final int STREAM_SUBSCRIBE = 32;

@@ -5,12 +5,14 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.quota.NodeQuotas;
 import io.lodestar.storage.disk.DiskScheduler;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -32,4 +34,12 @@ public record NodeContext(
     RpcServer rpcServer,
     RpcClient rpcClient,
     ControllerClient controller,
-    NodeQuotas quotas) {}
+    NodeQuotas quotas) {
+  /** Returns the addresses of the other members. Thread-safe. */
+  public List<Address> listPeerAddresses() {
+    return metadata.get().getMembers().stream()
+        .filter(member -> member.info().id() != self.id())
+        .map(member -> member.info().address())
+        .toList();
+  }
+}

@@ -8,7 +8,9 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.frontend.NetworkThread;
+import io.lodestar.server.relay.Relay;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,7 @@ final class NodeAcceptor implements Network.Acceptor {
     Member current = requireNonNull(member);
     if (endpoint >= Network.FIRST_CLIENT_ENDPOINT) {
       return new FirstFrameRouter(
-          frameType -> getNetworkThread(current, endpoint).accept(connection, frameType));
+          frameType -> acceptClient(current, endpoint, connection, frameType));
     }
     return endpoint < 0
         ? current.getServices().getStreams().accept(endpoint, connection)
@@ -68,6 +70,16 @@ final class NodeAcceptor implements Network.Acceptor {
       return calls;
     }
     return current == null ? null : current.acceptControllerPeer(connection);
+  }
+
+  private static ConnectionListener acceptClient(
+      Member member, int endpoint, Connection connection, int frameType) {
+    NetworkThread thread = getNetworkThread(member, endpoint);
+    NodeContext node = member.getContext();
+    return frameType == FrameType.RELAY
+        ? new Relay(
+            node.environment().getNetwork(), thread.getLoop(), connection, node::listPeerAddresses)
+        : thread.accept(connection, frameType);
   }
 
   private static NetworkThread getNetworkThread(Member member, int endpoint) {

@@ -19,9 +19,9 @@ import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.relay.RelayingEnvironment;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -89,9 +90,6 @@ class OpenBugScenarioTest {
 
   /** The HTTP gateway is such a client, on its node's machine. */
   @Test
-  @ExpectedFailure(
-      bug = "cut-link-fails-http-requests",
-      symptom = "the lookup through the cut link.*LodestarException.*bucket 0")
   void gatewayServesEveryBucketWhileOneLinkIsCut() {
     var spec = TableSpec.of("ids", Schema.parse("id INT", "id")).withBucketCount(1);
     long groupId = await(client.client().createTableAsync(spec)).getInfo().getGroupId(0);
@@ -100,7 +98,11 @@ class OpenBugScenarioTest {
     SimulatedNode node = cluster.getNode(leader.getId() % 3 + 1);
     SimulatedProcess process = simulation.startProcess(node.getHostName());
     ClientConfig config = ClientConfig.of(node.getHostName() + ":" + Settings.DEFAULT_PORT);
-    Lodestar gateway = Lodestar.connectToCluster(config, process, process.newEventLoop("client"));
+    var environment =
+        new RelayingEnvironment(
+            process, node.getNode().findContext().orElseThrow()::listPeerAddresses);
+    Lodestar gateway =
+        Lodestar.connectToCluster(config, environment, process.newEventLoop("client"));
     Table table = await(gateway.openTableAsync("ids"));
     assertThat(await(table.lookupRowAsync(Row.of("id", 1)))).isEmpty();
 
@@ -110,6 +112,16 @@ class OpenBugScenarioTest {
     assertThat(catchThrowable(() -> await(table.lookupRowAsync(Row.of("id", 1)))))
         .as("the lookup through the cut link")
         .isNull();
+    assertThat(await(table.writeAsync(Write.upsert(Row.of("id", 1)))).isApplied()).isTrue();
+
+    // The direct link is used again once it works, so the relay's own link may then be cut.
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(15));
+    SimulatedNode relay = cluster.getNode(node.getId() % 3 + 1);
+    simulation.getNetwork().partition(node.getHostName(), List.of(relay.getHostName()));
+    var lookup = table.lookupRowAsync(Row.of("id", 1));
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(lookup).isCompletedWithValueMatching(Optional::isPresent);
   }
 
   @Test

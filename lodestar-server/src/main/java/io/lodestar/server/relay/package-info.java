@@ -1,0 +1,2 @@
+/** Connections between two nodes through a third, while their own link is cut. */
+package io.lodestar.server.relay;
