@@ -39,6 +39,7 @@ The plan listed only unfinished transactions. One that had finished could lose i
 | **Ranges from the last published cut** | Chosen. The cut is tiered, so it survives with each of its transactions whole. It needs no clock and no new state, and covers buckets without a log. The price is up to a minute of changes to review. |
 
 `TransactionLossScenarioTest` has the exact ranges. The simulator's runs with a declared loss check that every remaining change of an acknowledged, partial transaction is in one.
+The ranges first ended at the survivors' logs and history, and 3 of the first 130 such runs failed. History can grow after the plan, once a controller publishes the lost nodes' last files, and a replica that is down can return with a longer log. So a range has no end.
 
 ## Metadata that only partial nodes have
 

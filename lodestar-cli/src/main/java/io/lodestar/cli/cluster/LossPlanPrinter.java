@@ -15,10 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Prints the buckets of a {@link LossPlan} as results, and its summary on standard error. */
 final class LossPlanPrinter {
@@ -46,7 +43,7 @@ final class LossPlanPrinter {
     }
     if (!plan.transactionRanges().isEmpty()) {
       errors.println(
-          "Finished transactions may lose their parts in those buckets. Their other parts remain, between review_from and review_to of the lines with the action 'review'.");
+          "Finished transactions may lose their parts in those buckets. Their other parts remain, after review_from of the lines with the action 'review'.");
     }
     if (plan.losesControllerMajority()) {
       errors.println(
@@ -76,8 +73,7 @@ final class LossPlanPrinter {
             "committed_end",
             "log_end",
             "uncertain_changes",
-            "review_from",
-            "review_to")) {
+            "review_from")) {
       for (BucketLoss bucket : plan.buckets()) {
         Long historyMicros = bucket.historyEndMicros();
         printer.print(
@@ -90,7 +86,6 @@ final class LossPlanPrinter {
             bucket.committedEndOffset(),
             bucket.logEndOffset(),
             bucket.uncertainChanges().stream().map(LossPlanPrinter::describeChange).toList(),
-            null,
             null);
       }
       Multimaps.index(plan.transactionRanges(), TransactionRange::table)
@@ -107,19 +102,15 @@ final class LossPlanPrinter {
                       null,
                       null,
                       List.of(),
-                      formatPosition(ranges, TransactionRange::startOffset),
-                      formatPosition(ranges, TransactionRange::endOffset)));
+                      formatStart(ranges)));
     }
   }
 
-  /** Returns a position for {@code lodestar changes}, or null if an offset is unknown. */
-  private static @Nullable String formatPosition(
-      Collection<TransactionRange> ranges, Function<TransactionRange, @Nullable Long> getOffset) {
-    return ranges.stream().map(getOffset).anyMatch(Objects::isNull)
-        ? null
-        : ranges.stream()
-            .map(range -> range.bucket() + ":" + getOffset.apply(range))
-            .collect(Collectors.joining(",", "", ",table:" + ranges.iterator().next().tableUuid()));
+  /** Returns a position for {@code lodestar changes --from}. */
+  private static String formatStart(Collection<TransactionRange> ranges) {
+    return ranges.stream()
+        .map(range -> range.bucket() + ":" + range.startOffset())
+        .collect(Collectors.joining(",", "", ",table:" + ranges.iterator().next().tableUuid()));
   }
 
   private static Map<String, Object> describeChange(LossPlan.UncertainChange change) {

@@ -62,10 +62,10 @@ public record LossPlan(
   public record UncertainChange(long offset, String type, Map<String, String> key) {}
 
   /**
-   * A range of one bucket's offsets. Its exclusive end is null if history is empty or unreadable.
+   * One bucket's offsets from {@code startOffset} to the declaration. The end is not known before,
+   * because history can still publish files of the lost nodes.
    */
-  public record TransactionRange(
-      String table, UUID tableUuid, int bucket, long startOffset, @Nullable Long endOffset) {}
+  public record TransactionRange(String table, UUID tableUuid, int bucket, long startOffset) {}
 
   /** Returns whether the declaration may give up anything, or rests on incomplete knowledge. */
   public boolean needsConfirmation() {

@@ -74,10 +74,9 @@ final class LossPlanner {
     var tails = readTails(declaration);
     var heads = readHeads(declaration);
     var transactions = listTransactions(declaration);
-    // In this order, a transaction that finishes between the two calls is still in a range.
-    var logs = transactions.thenCompose(_ -> listTransactionLogs(declaration));
+    var logs = listTransactionLogs(declaration);
     var cut = readLatestCut(declaration);
-    return CompletableFuture.allOf(tails, heads, logs, cut)
+    return CompletableFuture.allOf(tails, heads, transactions, logs, cut)
         .thenApply(
             _ -> {
               var ranges =

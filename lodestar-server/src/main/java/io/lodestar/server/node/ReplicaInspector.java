@@ -49,17 +49,7 @@ final class ReplicaInspector {
   record Transactions(List<String> ids) {}
 
   /** What a replica that has prepared a transaction knows of its transactions. */
-  record TransactionLog(
-      long groupId, long firstPrepareOffset, long endOffset, List<Integer> linkedTableIds) {
-    /** Covers the offsets of two replicas. */
-    TransactionLog merge(TransactionLog other) {
-      return new TransactionLog(
-          groupId,
-          Math.min(firstPrepareOffset, other.firstPrepareOffset),
-          Math.max(endOffset, other.endOffset),
-          linkedTableIds);
-    }
-  }
+  record TransactionLog(long groupId, long firstPrepareOffset, List<Integer> linkedTableIds) {}
 
   record TransactionLogs(List<TransactionLog> logs) {}
 
@@ -123,7 +113,7 @@ final class ReplicaInspector {
         .register(
             LIST_TRANSACTION_LOGS,
             (_, _) ->
-                mapBuckets(_ -> true, ReplicaInspector::readTransactionLog)
+                mapBuckets(_ -> true, bucket -> completedFuture(findTransactionLog(bucket)))
                     .thenApply(
                         logs ->
                             new TransactionLogs(logs.stream().flatMap(Optional::stream).toList())));
@@ -149,20 +139,15 @@ final class ReplicaInspector {
         .toList();
   }
 
-  private static CompletableFuture<Optional<TransactionLog>> readTransactionLog(Bucket bucket) {
+  private static Optional<TransactionLog> findTransactionLog(Bucket bucket) {
     TransactionTable table = bucket.getTransactionTable();
-    if (!table.hasEverPrepared()) {
-      return completedFuture(Optional.empty());
-    }
-    return readTail(bucket, 0)
-        .thenApply(
-            tail ->
-                Optional.of(
-                    new TransactionLog(
-                        bucket.getGroupId(),
-                        table.getFirstPrepareOffset(),
-                        tail.endOffset(),
-                        List.copyOf(table.getLinkedTableIds()))));
+    return table.hasEverPrepared()
+        ? Optional.of(
+            new TransactionLog(
+                bucket.getGroupId(),
+                table.getFirstPrepareOffset(),
+                List.copyOf(table.getLinkedTableIds())))
+        : Optional.empty();
   }
 
   private CompletableFuture<Empty> startLogs(StartLogs request) {

@@ -16,10 +16,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the changes that may belong to a transaction whose other part a declared loss removes. A
@@ -40,14 +38,21 @@ record TransactionRanges(
     List<TransactionLog> logs,
     PublishedCut cut) {
   List<TransactionRange> listRanges() {
-    Map<Long, TransactionLog> logsByGroup = new HashMap<>();
-    logs.forEach(log -> logsByGroup.merge(log.groupId(), log, TransactionLog::merge));
+    Map<Long, Long> firstOffsets = new HashMap<>();
+    logs.forEach(log -> firstOffsets.merge(log.groupId(), log.firstPrepareOffset(), Math::min));
+    lostGroupIds.forEach(id -> firstOffsets.merge(id, findFirstOffsetOfLostBucket(id), Math::min));
     List<TransactionRange> ranges = new ArrayList<>();
     for (int tableId : listConnectedTables()) {
-      TableMetadata table = metadata.tables().get(tableId);
-      for (int bucket = 0; table != null && bucket < table.info().bucketCount(); bucket++) {
-        findRange(table.info(), bucket, logsByGroup.get(GroupIds.of(tableId, bucket)))
-            .ifPresent(ranges::add);
+      TableMetadata entry = metadata.findTable(tableId);
+      TableInfo table = entry == null ? null : entry.info();
+      for (int bucket = 0; table != null && bucket < table.bucketCount(); bucket++) {
+        Long firstOffset = firstOffsets.get(table.getGroupId(bucket));
+        if (firstOffset != null) {
+          PublishedCut.TableCut position = cut.findTable(table);
+          long startOffset =
+              Math.max(firstOffset, position == null ? 0 : position.endOffsets()[bucket]);
+          ranges.add(new TransactionRange(table.name(), table.uuid(), bucket, startOffset));
+        }
       }
     }
     return ranges;
@@ -76,37 +81,14 @@ record TransactionRanges(
     return tableIds;
   }
 
-  private Optional<TransactionRange> findRange(
-      TableInfo table, int bucket, @Nullable TransactionLog log) {
-    long groupId = table.getGroupId(bucket);
-    long startOffset = log == null ? Long.MAX_VALUE : log.firstPrepareOffset();
-    long logEndOffset = log == null ? 0 : log.endOffset();
-    Long endOffset = logEndOffset;
-    if (lostGroupIds.contains(groupId)) {
-      // History and the unapplied entries can hold transactions that no surviving state has.
-      LogTail tail = tails.get(groupId);
-      Head head = heads.get(table.id());
-      if (tail != null) {
-        startOffset = Math.min(startOffset, tail.committedEndOffset());
-        logEndOffset = Math.max(logEndOffset, tail.endOffset());
-      }
-      if (head == null) {
-        startOffset = tail == null ? 0 : startOffset;
-        endOffset = null;
-      } else {
-        Long tieredStartOffset = head.tiered().getLog(bucket).firstPrepareOffset();
-        startOffset =
-            tieredStartOffset == null ? startOffset : Math.min(startOffset, tieredStartOffset);
-        endOffset = Math.max(logEndOffset, head.tiered().offsets()[bucket]);
-      }
+  /** Beyond the surviving state, a log or history can hold transactions that no replica knows. */
+  private long findFirstOffsetOfLostBucket(long groupId) {
+    LogTail tail = tails.get(groupId);
+    Head head = heads.get(GroupIds.getTableId(groupId));
+    if (head == null) {
+      return tail == null ? 0 : tail.committedEndOffset();
     }
-    PublishedCut.TableCut position = cut.findTable(table);
-    if (position != null) {
-      startOffset = Math.max(startOffset, position.endOffsets()[bucket]);
-    }
-    return endOffset != null && startOffset >= endOffset
-        ? Optional.empty()
-        : Optional.of(
-            new TransactionRange(table.name(), table.uuid(), bucket, startOffset, endOffset));
+    long offset = head.tiered().listOffsetsBeforeTransactions()[GroupIds.getBucket(groupId)];
+    return tail == null ? offset : Math.min(offset, tail.committedEndOffset());
   }
 }

@@ -48,7 +48,9 @@ class TransactionLossScenarioTest {
     LossPlan plan = planLoss();
 
     assertThat(plan.transactionIds()).isEmpty();
-    assertThat(plan.transactionRanges()).containsExactly(createRange(scenario.coordinator, 4, 6L));
+    assertThat(plan.transactionRanges())
+        .containsExactly(
+            createRange(scenario.coordinator, 4), createRange(scenario.participant, 4));
     var request = new LossRpcs.ApplyPlan(LOST_NODE_IDS, plan.id());
     scenario.await(getContext(scenario.client).callMutation(LossRpcs.APPLY_PLAN, _ -> request));
     assertThat(scenario.readStock(scenario.coordinator, ORDER_ID)).isEqualTo(INITIAL_STOCK + 5);
@@ -61,12 +63,11 @@ class TransactionLossScenarioTest {
 
     assertThat(planLoss().transactionRanges())
         .containsExactly(
-            createRange(scenario.coordinator, 1, null), createRange(scenario.participant, 1, null));
+            createRange(scenario.coordinator, 1), createRange(scenario.participant, 1));
   }
 
-  private static TransactionRange createRange(Table table, long startOffset, Long endOffset) {
-    return new TransactionRange(
-        table.getInfo().name(), table.getInfo().uuid(), 0, startOffset, endOffset);
+  private static TransactionRange createRange(Table table, long startOffset) {
+    return new TransactionRange(table.getInfo().name(), table.getInfo().uuid(), 0, startOffset);
   }
 
   private void commitTransactions(int count) {
