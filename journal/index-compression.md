@@ -66,3 +66,6 @@ The encoder spends about 1,300 cycles on a row, mostly after mispredicted branch
 The last is tuned to the benchmark's words, so it was not kept.
 
 Fewer rewrites were not built. A write buffer of 1.5 GiB instead of 1 would save an estimated 8% of the flushed rows, and make a restart replay half as much again.
+
+A later round tried fewer instructions: one store per token and no bounds check on the table; literals written at once; separate loops for matches and misses. They took 1.03 to 1.10 times as long on `inventory`, so the instruction count is not the limit.
+The branch for matches of eight bytes was tried again on more real data, in 31 alternating rounds. It took 0.85 times as long on `inventory`, but 0.98 on packages as JSON, 1.03 on file paths and 1.15 on descriptions, and was again not kept.

@@ -80,7 +80,8 @@ A flush stores every row that has changed since the last one, and those that the
 | 1.8 GiB; 4 GiB | 374 | 53 |
 | 2.3 GiB; 6 GiB | 338 | 45 |
 
-A write is three puts, so the choice saves 0.25 µs and 45 B per write. A restart replays up to twice as much; that time was not measured. The last two rows would leave no room for the rows that change during a slow flush,
+A write is three puts, so the choice saves 0.25 µs and 45 B per write. A restart replays up to twice as much. A profile of one restart showed about 1 µs of the shard's CPU time per replayed put, so 3 GiB take at least 13 s instead of 7 (extrapolated).
+At a load average above 70, two restarts with about 5 million puts on two shards stalled requests for 26 s. The last two rows would leave no room for the rows that change during a slow flush,
 and would need more WAL than the default retains. **A small `wal.retained-size` costs CPU time and disk writes,** because the WAL asks for a flush before it deletes a segment.
 
 ## Storing a moved row only every second time

@@ -88,3 +88,4 @@ A page with a dictionary was decoded and encoded again whenever it joined a chun
 Joining pages into a file took 119 ns per change instead of 145 (31 alternating rounds in one process on a busy machine; median ratio 0.82). Encoding a page took 1.008 times as long, which is within the noise.
 
 A minimum match of 7 with a 16-bit table compressed real text 11% faster, and the benchmark's words 5%. On whole pages the ratio was 0.98 in one series and 1.05 in another, for 0.7% more bytes, so it was not adopted.
+Level -20 for all pages of integers gave a ratio of 0.96 and 0.6% more bytes. Integers that repeat would need a fallback to level 1, which 0.05 µs did not justify.
