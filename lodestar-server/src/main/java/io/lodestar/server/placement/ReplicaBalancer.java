@@ -56,11 +56,14 @@ final class ReplicaBalancer {
         plan.getTargetNodes().stream().map(NodeInfo::id).sorted(byLoad).toList();
     List<Integer> sourceIds = groupsByNode.keySet().stream().sorted(byLoad.reversed()).toList();
     double meanCount = targetIds.stream().mapToInt(load::getNodeCount).average().orElseThrow();
+    // Each source is a permanent peer of the target. Sources that gave only their surplus over the
+    // mean would multiply with the cluster's size, while lower ones would need replicas back.
+    double minSourceCount = Math.min(meanCount, Math.ceil(meanCount * (1 - TOLERANCE / 2)));
     for (int targetId : targetIds) {
-      // A replica that leaves a node below the mean, or joins one above it, would move again.
+      // A replica that joins a node above the mean would move again.
       Predicate<Integer> isSource =
           sourceId ->
-              load.getNodeCount(sourceId) > meanCount
+              load.getNodeCount(sourceId) > minSourceCount
                   && load.getNodeCount(targetId) < meanCount
                   && isImprovement(load, sourceId, targetId, 1, 1);
       if (!plan.hasMoveCapacity(List.of(targetId))) {

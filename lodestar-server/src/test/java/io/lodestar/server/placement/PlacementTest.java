@@ -112,6 +112,19 @@ class PlacementTest {
     assertThat(cluster.getMaxPeerCount()).isLessThanOrEqualTo(20);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60,5,20", "225,1,50"})
+  void fillsFewJoiningNodesFromFewPeers(int nodeCount, int addedCount, int maxPeerCount) {
+    var cluster = new PlacementFixture(nodeCount, id -> "rack" + id % 5);
+    cluster.createTable(56 * nodeCount, 3);
+    cluster.addNodes(addedCount);
+
+    assertThat(cluster.runUntilBalanced()).isLessThan(220 * addedCount);
+    assertThat(cluster.getMaxPeerCount()).isLessThanOrEqualTo(maxPeerCount);
+    assertThat(cluster.summarizeReplicas().getMin())
+        .isGreaterThanOrEqualTo(cluster.summarizeReplicas().getMax() * 95 / 100);
+  }
+
   @Test
   void limitsConcurrentMovesPerNode() {
     var cluster = new PlacementFixture(4, _ -> "");

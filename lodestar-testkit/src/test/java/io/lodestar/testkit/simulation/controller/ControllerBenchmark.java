@@ -31,6 +31,7 @@ class ControllerBenchmark {
   private static final int BUCKET_COUNT = 64 * NODE_COUNT;
   private static final int INTERVAL_COUNT = Integer.getInteger("scaling.intervals", 3);
   private static final int RACK_COUNT = 10;
+  private static final Duration REPAIR_DELAY = Duration.ofSeconds(30);
   private static final Duration TIERING_INTERVAL = Duration.ofSeconds(30);
 
   private final Simulation simulation = new Simulation(Long.getLong("scaling.seed", 1));
@@ -45,6 +46,8 @@ class ControllerBenchmark {
               IntStream.range(0, RACK_COUNT)
                   .mapToObj(index -> "rack" + index)
                   .collect(Collectors.joining(",")),
+              "repair.delay",
+              REPAIR_DELAY.toSeconds() + "s",
               "index.memory",
               "256KiB",
               "wal.segment-size",
@@ -125,6 +128,38 @@ class ControllerBenchmark {
       measureFailover(slowdown, /* losesRack= */ false);
     }
     measureFailover(1, /* losesRack= */ true);
+    measureRepair();
+  }
+
+  /** Loses a rack for good, other than the leader's, and waits until its replicas are replaced. */
+  private void measureRepair() {
+    SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    var leaderCpu = new CpuMeter(leader.getProcess());
+    cluster.getNodes().stream()
+        .filter(node -> (node.getId() - leader.getId() + 1) % RACK_COUNT == 0)
+        .forEach(node -> node.cutPower(/* keepsWitness= */ true));
+    simulation.runFor(REPAIR_DELAY);
+    leaderCpu.totalNanos = 0;
+    long startNanos = simulation.getNanoTime();
+    long healthyCount;
+    do {
+      simulation.runFor(Duration.ofSeconds(5));
+      healthyCount =
+          leader
+              .getNode()
+              .findController()
+              .orElseThrow()
+              .findStatus()
+              .orElseThrow()
+              .countBuckets(BucketHealth.HEALTHY);
+      System.out.printf(
+          "Repair after %.0f s: %d healthy buckets; CPU of the leader %d ms, longest task %d ms%n",
+          getSecondsSince(startNanos),
+          healthyCount,
+          leaderCpu.totalNanos / 1_000_000,
+          leaderCpu.maxEventNanos / 1_000_000);
+    } while (healthyCount < BUCKET_COUNT && getSecondsSince(startNanos) < 120);
+    assertThat(healthyCount).isEqualTo(BUCKET_COUNT);
   }
 
   /** The controller's nodes have one core each, whose tasks run one after another. */
