@@ -1,5 +1,6 @@
 package io.lodestar.core.rpc;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,7 +19,12 @@ import java.io.UncheckedIOException;
  */
 public final class Json {
   private static final ObjectMapper MAPPER =
-      JsonMapper.builder().disable(SerializationFeature.FAIL_ON_EMPTY_BEANS).build();
+      // Many maps have a key per bucket. Interning those took over a third of the time to decode
+      // them.
+      JsonMapper.builder(
+              JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build())
+          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .build();
   private static final ObjectReader STRICT_READER = MAPPER.reader();
   private static final ObjectReader LENIENT_READER =
       STRICT_READER.without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
