@@ -52,6 +52,7 @@ final class Services {
         new StreamService(
             node.environment(),
             node.self(),
+            () -> node.metadata().get().getMembers().size(),
             sendWindows,
             node.memory(),
             node.config().get(Settings.STREAM_COMPRESSION));

@@ -20,6 +20,7 @@ final class Channel {
   private static final long LAG_TOLERANCE = 4096;
 
   private final Key key;
+  private final int bucketCount;
 
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
 
@@ -31,12 +32,18 @@ final class Channel {
 
   Channel(Key key) {
     this.key = key;
+    bucketCount = key.buckets().cardinality();
   }
 
   static BitSet joinProjections(Collection<Subscriber> subscribers) {
     var columns = new BitSet();
     subscribers.forEach(subscriber -> columns.or(subscriber.getProjection()));
     return columns;
+  }
+
+  /** Returns the number of buckets that each subscriber reads, on all nodes. */
+  int getBucketCount() {
+    return bucketCount;
   }
 
   Key getKey() {

@@ -31,7 +31,10 @@ final class Publisher {
   private static final long PAUSE_PER_SUBSCRIBER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MAX_SUBSCRIBER_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A reader gets a frame from each of its nodes, so this limits it to 10,000 a second. */
+  private static final long PAUSE_PER_SOURCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
   /** After {@link #shortenPauses}, a pause grows by the elapsed time divided by this. */
   private static final int PAUSE_GROWTH_DIVISOR = 8;
@@ -43,6 +46,7 @@ final class Publisher {
   private final CatchUpCache cache;
   private final EncoderPool encoders;
   private final IntSupplier subscriberCount;
+  private final IntSupplier sourceCount;
   private final Inbox inbox;
   private Map<Channel, List<BucketReader>> joiningReaders = new LinkedHashMap<>();
   private EventLoop.Timer timer = () -> {};
@@ -51,11 +55,18 @@ final class Publisher {
   private boolean publicationScheduled;
   private boolean awaitingEncoders;
 
-  Publisher(EventLoop loop, CatchUpCache cache, EncoderPool encoders, IntSupplier subscriberCount) {
+  /** {@code sourceCount} is the highest number of nodes from which a subscriber may be reading. */
+  Publisher(
+      EventLoop loop,
+      CatchUpCache cache,
+      EncoderPool encoders,
+      IntSupplier subscriberCount,
+      IntSupplier sourceCount) {
     this.loop = loop;
     this.cache = cache;
     this.encoders = encoders;
     this.subscriberCount = subscriberCount;
+    this.sourceCount = sourceCount;
     inbox =
         new Inbox(
             () -> loop.execute(this::schedulePublication),
@@ -89,11 +100,13 @@ final class Publisher {
   private void schedulePublication() {
     publicationScheduled = true;
     long growthNanos = Math.abs(loop.getNanoTime() - lastShorteningNanos) / PAUSE_GROWTH_DIVISOR;
-    long pauseNanos =
-        Math.clamp(
-            subscriberCount.getAsInt() * PAUSE_PER_SUBSCRIBER_NANOS,
-            MIN_PAUSE_NANOS,
-            Math.min(MAX_PAUSE_NANOS, MIN_PAUSE_NANOS + growthNanos));
+    long steadyPauseNanos =
+        Math.max(
+            Math.min(
+                subscriberCount.getAsInt() * PAUSE_PER_SUBSCRIBER_NANOS,
+                MAX_SUBSCRIBER_PAUSE_NANOS),
+            sourceCount.getAsInt() * PAUSE_PER_SOURCE_NANOS);
+    long pauseNanos = Math.clamp(steadyPauseNanos, MIN_PAUSE_NANOS, MIN_PAUSE_NANOS + growthNanos);
     long delayNanos = lastPublicationNanos + pauseNanos - loop.getNanoTime();
     timer.cancel();
     timer = loop.schedule(Math.max(0, delayNanos), this::startPublication);

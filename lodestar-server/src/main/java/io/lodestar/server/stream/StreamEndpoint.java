@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stream loop: its subscribers, and the feeds of their buckets. */
@@ -47,6 +48,7 @@ final class StreamEndpoint {
       Executor backfillExecutor,
       SendWindows sendWindows,
       NodeInfo node,
+      IntSupplier nodeCount,
       MemoryAccount cacheMemory,
       Compression compression) {
     this.loop = loop;
@@ -55,12 +57,20 @@ final class StreamEndpoint {
     cache = new CatchUpCache(loop, cacheMemory);
     publisher =
         new Publisher(
-            loop, cache, new EncoderPool(loop, liveExecutor, compression), subscribers::size);
+            loop,
+            cache,
+            new EncoderPool(loop, liveExecutor, compression),
+            subscribers::size,
+            () -> Math.min(nodeCount.getAsInt(), findMaxBucketCount()));
     frameAssembler = new FrameAssembler(loop);
     catchUpScheduler =
         new CatchUpScheduler(loop, catchUpExecutor, backfillExecutor, cache, compression);
     forwarders = new ShardForwarder[node.shardCount()];
     unansweredProbeCounts = new int[node.shardCount()];
+  }
+
+  private int findMaxBucketCount() {
+    return channels.values().stream().mapToInt(Channel::getBucketCount).max().orElse(0);
   }
 
   EventLoop getLoop() {

@@ -16,6 +16,7 @@ import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.shard.Shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,11 @@ public final class StreamService {
   private final MemoryBudget memory;
   private final int shardCount;
 
+  /** {@code nodeCount} returns the size of the cluster, on any thread. */
   public StreamService(
       Environment environment,
       NodeInfo node,
+      IntSupplier nodeCount,
       SendWindows sendWindows,
       MemoryBudget memory,
       Compression compression) {
@@ -48,6 +51,7 @@ public final class StreamService {
               environment.newBackgroundExecutor("stream-backfill-" + i, 1),
               sendWindows,
               node,
+              nodeCount,
               memory.openAccount(MemoryPool.STREAM_CACHE, endpointIds.length),
               compression));
     }

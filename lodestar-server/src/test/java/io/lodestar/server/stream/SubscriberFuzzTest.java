@@ -37,6 +37,7 @@ class SubscriberFuzzTest {
             loop,
             new SendWindows(),
             new NodeInfo(1, new Address("node", 7400), "", 1),
+            () -> 1,
             MemoryAccount.withFixedLimit(1 << 20),
             Compression.LZ4);
     endpoint.addShard(0, new ShardForwarder(loop, endpoint, MemoryAccount.withFixedLimit(1 << 20)));

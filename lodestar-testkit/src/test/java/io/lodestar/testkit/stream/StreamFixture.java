@@ -51,6 +51,7 @@ abstract class StreamFixture {
   RpcServer rpcServer;
   SimulatedProcess clientProcess;
   Table table;
+  int nodeCount = 1;
   final TableInfo tableInfo;
   private final long cacheBytes;
 
@@ -102,6 +103,7 @@ abstract class StreamFixture {
         new StreamService(
             node,
             nodes.get(1),
+            () -> nodeCount,
             new SendWindows(),
             // The two pools of streams take 8% of a budget.
             new MemoryBudget(cacheBytes * 100 / 8),
