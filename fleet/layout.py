@@ -1,5 +1,6 @@
 """The machines of a fleet run, as one of them sees it."""
 
+import functools
 import json
 import tomllib
 from dataclasses import asdict, dataclass
@@ -16,6 +17,7 @@ FLOOR_PORT = 91
 FIRST_BLOB_STORE_PORT = 100
 
 
+@functools.cache
 def read_profiles() -> dict[str, Any]:
     return tomllib.loads((ROOT / "fleet/profiles.toml").read_text())
 
@@ -52,6 +54,9 @@ class Layout:
         if len(roles) != 1:
             raise SystemExit(f"Host {self.host} must be in exactly one list, but is in {roles}")
         return roles[0]
+
+    def get_sample_seconds(self) -> int:
+        return int(read_profiles()[self.profile].get("sample_seconds", 1))
 
     def get_listen_host(self) -> str:
         """Each loopback address stands for a machine of its own."""

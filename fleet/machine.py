@@ -18,6 +18,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import fields
 from pathlib import Path
 
@@ -25,7 +26,7 @@ from layout import COORDINATOR_PORT, FLOOR_PORT, HTTP_PORT, ROOT, Layout, read_p
 
 BUNDLE = ROOT / "build/fleet"
 LODESTAR = str(BUNDLE / "bin/lodestar")
-START_TIMEOUT_SECONDS = 150
+START_TIMEOUT_SECONDS = 240
 MAX_LINES_PER_MESSAGE = 150
 
 # The blob store holds generated data, on a trusted network.
@@ -137,8 +138,8 @@ class Machine:
         layout = self.layout
         is_node = self.role in ("server", "spare")
         url = f"{layout.get_local_url(layout.base_port + HTTP_PORT)}/metrics" if is_node else ""
-        sampler = [sys.executable, str(ROOT / "fleet/sampler.py"), "main.pid", url]
-        self.start_process("samples", sampler, {})
+        sampler = [sys.executable, str(ROOT / "fleet/sampler.py"), str(layout.get_sample_seconds())]
+        self.start_process("samples", [*sampler, "main.pid", url], {})
         if self.role == "blob_store":
             self.start_blob_store()
         elif self.role == "server":
@@ -234,15 +235,18 @@ class Machine:
         if self.role == "spare":
             self.start_server()
 
+    def wait_for_server(self, host: str) -> None:
+        url = f"http://{host}:{self.layout.base_port + HTTP_PORT}/ready"
+        wait_until(lambda: fetch_status_code(url) == "200", url, START_TIMEOUT_SECONDS)
+
     def start_generator(self) -> None:
         layout = self.layout
         port = layout.base_port + COORDINATOR_PORT
         arguments = ["--join", f"{layout.generators[0]}:{port}"]
         if layout.host == layout.generators[0]:
             # A table that is created early would lack the last servers.
-            for host in layout.servers:
-                url = f"http://{host}:{layout.base_port + HTTP_PORT}/ready"
-                wait_until(lambda: fetch_status_code(url) == "200", url, START_TIMEOUT_SECONDS)  # noqa: B023
+            with ThreadPoolExecutor(16) as executor:
+                list(executor.map(self.wait_for_server, layout.servers))
             arguments = [
                 str(ROOT / "workloads" / self.profile["workload"]),
                 f"--server={layout.format_seeds()}",

@@ -42,6 +42,7 @@ class MachineResult:
     def __init__(self, directory: Path) -> None:
         layout = Layout.parse_json(read_text(directory / "layout.json.xz"))
         self.host, self.role = layout.host, layout.get_role()
+        self.sample_seconds = layout.get_sample_seconds()
         self.start_time = float(read_text(directory / "start-time.txt.xz") or "nan")
         self.disk_read_rates = list(map(int, read_text(directory / "disk-floor.txt.xz").split()))
         self.log = [
@@ -70,8 +71,11 @@ class MachineResult:
     def get_last_answer_time(self) -> float:
         return self.samples[-1].get("metrics_time", 0) if self.samples else 0
 
+    def is_lost_by(self, time: float) -> bool:
+        return self.get_last_answer_time() < time - self.sample_seconds - 3
+
     def is_serving(self, window: Window) -> bool:
-        return self.start_time < window.start and self.get_last_answer_time() > window.end - 3
+        return self.start_time < window.start and not self.is_lost_by(window.end)
 
     def find_log_times(self, text: str, window: Window) -> list[float]:
         times = (line.time for line in self.log if text in line.text)

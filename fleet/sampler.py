@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints this machine's counters once a second: sampler.py PID_FILE METRICS_URL
+"""Prints this machine's counters periodically: sampler.py INTERVAL_SECONDS PID_FILE METRICS_URL
 
 Each line is a JSON object with the counters that have changed. PID_FILE names the process whose
 threads are measured, once it exists. METRICS_URL is empty on a machine without a server.
@@ -48,8 +48,8 @@ def read_process_counters(pid: str, includes_threads: bool) -> dict[str, float]:
     return counters | {"process/cpu": (int(fields[11]) + int(fields[12])) / 100}
 
 
-def fetch_metrics(url: str) -> dict[str, float]:
-    with HTTP_CLIENT.open(url, timeout=0.9) as response:
+def fetch_metrics(url: str, timeout_seconds: float) -> dict[str, float]:
+    with HTTP_CLIENT.open(url, timeout=timeout_seconds) as response:
         lines = response.read().decode().splitlines()
     pairs = (line.rsplit(" ", 1) for line in lines if METRIC_PATTERN.match(line))
     metrics = {name: round(float(value), 3) for name, value in pairs if value != "NaN"}
@@ -57,20 +57,20 @@ def fetch_metrics(url: str) -> dict[str, float]:
 
 
 def main() -> None:
-    pid_file, metrics_url = Path(sys.argv[1]), sys.argv[2]
+    interval_seconds, pid_file, metrics_url = int(sys.argv[1]), Path(sys.argv[2]), sys.argv[3]
     previous: dict[str, float] = {}
     while True:
         counters = read_machine_counters() | {"time": round(time.time(), 2)}
         try:
             # A server measures its own threads.
             counters |= read_process_counters(pid_file.read_text(), not metrics_url)
-            counters |= fetch_metrics(metrics_url) if metrics_url else {}
+            counters |= fetch_metrics(metrics_url, 0.9 * interval_seconds) if metrics_url else {}
         except OSError:
             pass  # The process is not running, or does not answer. Its counters stay unchanged.
         changes = {name: value for name, value in counters.items() if previous.get(name) != value}
         print(json.dumps(changes, separators=(",", ":")), flush=True)
         previous |= changes
-        time.sleep(1 - time.time() % 1)
+        time.sleep(interval_seconds - time.time() % interval_seconds)
 
 
 if __name__ == "__main__":

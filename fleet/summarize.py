@@ -100,9 +100,8 @@ class Summary:
         floors = read_floors(list(directory.glob("**/floor-*.txt.xz")))
         self.floors = [floor for floor in floors if floor.start < self.run.start][-1:]
         self.floors += [floor for floor in floors if floor.start > self.run.start][:1]
-        self.lost_nodes = [m for m in self.nodes if m.get_last_answer_time() < self.run.end - 5]
-        # A server answered at most a second before it was lost.
-        loss_times = [machine.get_last_answer_time() + 0.5 for machine in self.lost_nodes]
+        self.lost_nodes = [m for m in self.nodes if m.is_lost_by(self.run.end)]
+        loss_times = [m.get_last_answer_time() + m.sample_seconds / 2 for m in self.lost_nodes]
         self.loss_time = min(loss_times, default=self.run.end)
         self.join_time = min((spare.start_time for spare in self.spares), default=self.run.end)
 
@@ -128,8 +127,8 @@ class Summary:
             "errors",
         ]
         rows = [[name, self.report[name]] for name in names]
-        for machine in self.lost_nodes:
-            rows.append([f"{machine.host} lost at", self.to_second(machine.get_last_answer_time())])
+        losses = {m.host: self.to_second(m.get_last_answer_time()) for m in self.lost_nodes}
+        rows.append(["last answers of lost servers", losses])
         for name in ("index_disk_bytes", "wal_bytes", "disk_free_bytes"):
             sizes = [
                 m.get_samples(self.measurement)[0].get(f"lodestar_{name}", 0) for m in self.servers
@@ -325,8 +324,8 @@ class Summary:
         growth = Window("growth", self.join_time, self.run.end)
         phases = [
             ("Joining", "seconds until the JVM listened", self.find_join_periods()),
-            ("Table creation (±1 s)", "leaders", self.find_election_periods(creation)),
-            ("Failover (±1 s)", "new leaders", self.find_election_periods(failover)),
+            ("Table creation, by samples", "leaders", self.find_election_periods(creation)),
+            ("Failover, by samples", "new leaders", self.find_election_periods(failover)),
             ("Repair", "indexes filled", self.find_copy_periods(repair)),
             ("Moves to new servers", "indexes filled", self.find_copy_periods(growth)),
             ("Slowest tiering round", "cores for tiering", self.find_tiering_periods()),
