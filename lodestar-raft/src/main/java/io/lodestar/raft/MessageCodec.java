@@ -2,6 +2,7 @@ package io.lodestar.raft;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.CompressedPayload;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.raft.Message.Append;
 import io.lodestar.raft.Message.AppendAccepted;
@@ -14,6 +15,7 @@ import io.lodestar.raft.Message.VoteRequest;
 import io.lodestar.raft.Message.VoteResponse;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The binary form of a {@link Message}: a type byte, the term, then the other fields in order. */
 public final class MessageCodec {
@@ -30,9 +32,18 @@ public final class MessageCodec {
   private static final List<Readiness> READINESS_BY_CODE =
       List.of(Readiness.NONE, Readiness.LOG_ONLY, Readiness.DEGRADED, Readiness.READY);
 
+  /** The entry type of a command that is compressed with the connection's codec. */
+  private static final int COMPRESSED_COMMAND = 3;
+
   private MessageCodec() {}
 
   public static void writeMessage(ByteWriter out, Message message) {
+    writeMessage(out, message, null);
+  }
+
+  /** Writes the compressed form of the entries that have one from {@code codec}. */
+  public static void writeMessage(
+      ByteWriter out, Message message, CompressedPayload.@Nullable Codec codec) {
     switch (message) {
       case Append append -> {
         writeHeader(out, APPEND, message);
@@ -42,8 +53,14 @@ public final class MessageCodec {
         out.writeVarInt(append.entries().size());
         for (Entry entry : append.entries()) {
           out.writeVarLong(entry.term());
-          out.writeByte(entry.type());
-          out.writeSizedBytes(entry.payload());
+          CompressedPayload compressed = entry.compressed();
+          if (compressed != null && compressed.codec().equals(codec)) {
+            out.writeByte(COMPRESSED_COMMAND);
+            out.writeSizedBytes(compressed.array(), compressed.offset(), compressed.length());
+          } else {
+            out.writeByte(entry.type());
+            out.writeSizedBytes(entry.payload());
+          }
         }
       }
       case AppendAccepted accepted -> {
@@ -107,7 +124,12 @@ public final class MessageCodec {
 
   /** Reads one message, or throws {@link MalformedDataException}. */
   public static Message readMessage(ByteReader in) {
-    Message message = readFields(in);
+    return readMessage(in, null);
+  }
+
+  /** {@code codec} is the one that was given to {@link #writeMessage}. */
+  public static Message readMessage(ByteReader in, CompressedPayload.@Nullable Codec codec) {
+    Message message = readFields(in, codec);
     if (!isConsistent(message)) {
       throw new MalformedDataException(
           "the terms or indexes of a "
@@ -145,12 +167,13 @@ public final class MessageCodec {
     return term <= append.term();
   }
 
-  private static Message readFields(ByteReader in) {
+  private static Message readFields(ByteReader in, CompressedPayload.@Nullable Codec codec) {
     int type = in.readByte();
     long term = readUnsigned(in);
     return switch (type) {
       case APPEND ->
-          new Append(term, readUnsigned(in), readUnsigned(in), readUnsigned(in), readEntries(in));
+          new Append(
+              term, readUnsigned(in), readUnsigned(in), readUnsigned(in), readEntries(in, codec));
       case APPEND_ACCEPTED ->
           new AppendAccepted(
               term, readUnsigned(in), readUnsigned(in), readUnsigned(in), readReadiness(in));
@@ -192,19 +215,27 @@ public final class MessageCodec {
     };
   }
 
-  private static List<Entry> readEntries(ByteReader in) {
+  private static List<Entry> readEntries(ByteReader in, CompressedPayload.@Nullable Codec codec) {
     int count = in.readCount();
     List<Entry> entries = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      var entry = new Entry(readUnsigned(in), (byte) in.readByte(), in.readSizedBytes());
-      if (entry.type() != Entry.CONFIGURATION
-          && entry.type() != Entry.COMMAND
-          && entry.type() != Entry.NO_OP) {
-        throw new MalformedDataException("unknown entry type=" + entry.type());
-      }
-      entries.add(entry);
+      entries.add(readEntry(in, codec));
     }
     return entries;
+  }
+
+  private static Entry readEntry(ByteReader in, CompressedPayload.@Nullable Codec codec) {
+    long term = readUnsigned(in);
+    int type = in.readByte();
+    if (type == COMPRESSED_COMMAND && codec != null) {
+      int length = in.readVarInt();
+      var compressed = new CompressedPayload(codec, in.getArray(), in.skip(length), length);
+      return new Entry(term, Entry.COMMAND, compressed.decode(), compressed);
+    }
+    if (type != Entry.CONFIGURATION && type != Entry.COMMAND && type != Entry.NO_OP) {
+      throw new MalformedDataException("unknown entry type=" + type);
+    }
+    return new Entry(term, (byte) type, in.readSizedBytes());
   }
 
   private static Readiness readReadiness(ByteReader in) {

@@ -73,6 +73,9 @@ public final class FrameType {
   /** One byte for each pair of the oldest unanswered {@link #PEER_CONFIRMATION}: 1 confirms it. */
   public static final int PEER_CONFIRMATION_REPLY = 55;
 
+  /** The codec of the compressed entries in the connection's later {@link #PEER_MESSAGES}. */
+  public static final int PEER_CODEC = 56;
+
   /** Opens a connection for the transactions between two shards, and names its sender. */
   public static final int TRANSACTION_HELLO = 60;
 

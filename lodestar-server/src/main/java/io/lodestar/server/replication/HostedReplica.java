@@ -189,10 +189,16 @@ final class HostedReplica implements Replica {
     }
   }
 
-  /** A leader that sends an unapplied commit index takes its lookups back from other threads. */
-  void applyBeforeFlush() {
+  /** Sends the appends or the acknowledgment that have accumulated. */
+  void sendMessages() {
+    // A leader that sends an unapplied commit index takes its lookups back from other threads.
     if (servingTerm != 0 && countUnappliedEntries() > 0) {
       applyEntries();
+    }
+    if (!closed) {
+      raft.flush();
+      raftLog.discardCompressedProposals();
+      updateTraces(/* isFlushed= */ true);
     }
   }
 
@@ -272,7 +278,14 @@ final class HostedReplica implements Replica {
         MAX_COMMAND_BYTES);
     // A proposal made just before the state machine learns of its deposal is simply never
     // committed.
-    lastProposedIndex = isServingTermCurrent() ? raft.propose(payload) : lastProposedIndex + 1;
+    if (isServingTermCurrent()) {
+      lastProposedIndex = raft.propose(payload);
+      if (lastProposedIndex == log.getLastIndex()) {
+        raftLog.retainCompressedProposal(servingTerm, payload);
+      }
+    } else {
+      lastProposedIndex++;
+    }
     addBacklog(payload.length);
     host.getBacklogReads().recordProposal(payload.length);
     host.getRounds().onProposed(this);

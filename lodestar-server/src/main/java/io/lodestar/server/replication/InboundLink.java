@@ -10,6 +10,7 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.raft.Message;
 import io.lodestar.raft.MessageCodec;
+import io.lodestar.storage.wal.EntryCodec;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class InboundLink {
   private final ByteWriter reply = new ByteWriter();
   private final List<byte[]> fragments = new ArrayList<>(0);
   private @Nullable MessageSender replies;
+  private @Nullable EntryCodec codec;
   private long messageFrameCount;
   private SlowPeerDetector.Vote vote = SlowPeerDetector.Vote.NONE;
   private int silentTicks;
@@ -74,9 +76,10 @@ final class InboundLink {
         ByteReader messages = fragments.isEmpty() ? in : joinFragments(in);
         while (messages.hasRemaining()) {
           listener.onMessage(
-              nodeId, messages.readVarLong(), MessageCodec.readMessage(messages), this);
+              nodeId, messages.readVarLong(), MessageCodec.readMessage(messages, codec), this);
         }
       }
+      case FrameType.PEER_CODEC -> codec = EntryCodec.read(in);
       case FrameType.PEER_PADDING -> messageFrameCount++;
       case FrameType.PEER_FRAGMENT -> addFragment(in);
       case FrameType.PEER_HEARTBEAT -> answerHeartbeat(connection, in);

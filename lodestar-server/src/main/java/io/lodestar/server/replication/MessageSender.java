@@ -1,11 +1,13 @@
 package io.lodestar.server.replication;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.CompressedPayload;
 import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.raft.Message;
 import io.lodestar.raft.MessageCodec;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the Raft messages for one connection into frames. */
 final class MessageSender {
@@ -22,6 +24,9 @@ final class MessageSender {
   private final ByteWriter frame = new ByteWriter();
 
   private long sentFrameCount;
+
+  /** The last codec that the receiver was sent. */
+  private CompressedPayload.@Nullable Codec codec;
 
   MessageSender(Connection connection) {
     this.connection = connection;
@@ -44,11 +49,17 @@ final class MessageSender {
   }
 
   void addMessage(long groupId, Message message) {
+    if (message instanceof Message.Append append && !append.entries().isEmpty()) {
+      CompressedPayload compressed = append.entries().getLast().compressed();
+      if (compressed != null && !compressed.codec().equals(codec)) {
+        sendCodec(compressed.codec());
+      }
+    }
     if (frame.getLength() == 0) {
       frame.writeByte(FrameType.PEER_MESSAGES);
     }
     frame.writeVarLong(groupId);
-    MessageCodec.writeMessage(frame, message);
+    MessageCodec.writeMessage(frame, message, codec);
     if (frame.getLength() >= FRAME_BYTES) {
       flushMessages();
     }
@@ -73,5 +84,14 @@ final class MessageSender {
       sentFrameCount++;
       frame.clearAndTrim(4 * FRAME_BYTES);
     }
+  }
+
+  private void sendCodec(CompressedPayload.Codec newCodec) {
+    flushMessages();
+    codec = newCodec;
+    frame.writeByte(FrameType.PEER_CODEC);
+    newCodec.write(frame);
+    connection.send(frame);
+    frame.clear();
   }
 }

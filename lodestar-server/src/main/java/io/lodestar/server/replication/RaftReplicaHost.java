@@ -496,13 +496,8 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   private void flushReplica(HostedReplica replica) {
-    replica.applyBeforeFlush();
-    if (replica.isClosed()) {
-      return;
-    }
-    replica.getRaft().flush();
-    replica.updateTraces(/* isFlushed= */ true);
-    if (replica.getRaft().needsSync()) {
+    replica.sendMessages();
+    if (!replica.isClosed() && replica.getRaft().needsSync()) {
       nextSyncQueue.add(replica);
     }
   }

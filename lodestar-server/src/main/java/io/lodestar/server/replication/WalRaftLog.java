@@ -1,5 +1,6 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.core.bytes.CompressedPayload;
 import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Entry;
@@ -8,6 +9,7 @@ import io.lodestar.raft.LogStart;
 import io.lodestar.raft.RaftLog;
 import io.lodestar.storage.wal.GroupLog;
 import io.lodestar.storage.wal.WalEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,6 +21,11 @@ final class WalRaftLog implements RaftLog {
   private final MemoryGate reads;
   private final GroupBacklog backlog;
   private final Runnable onEntriesLoaded;
+
+  /**
+   * The leader's compressed entries until their first transmission. Later ones are not compressed.
+   */
+  private final List<Entry> unsentEntries = new ArrayList<>(0);
 
   WalRaftLog(GroupLog log, MemoryGate reads, GroupBacklog backlog, Runnable onEntriesLoaded) {
     this.reads = reads;
@@ -83,7 +90,24 @@ final class WalRaftLog implements RaftLog {
   @Override
   public @Nullable Entry getCachedEntry(long index) {
     byte[] payload = log.getCachedPayload(index);
+    for (int i = 0; i < unsentEntries.size(); i++) {
+      if (unsentEntries.get(i).payload() == payload) {
+        return unsentEntries.get(i);
+      }
+    }
     return payload == null ? null : new Entry(log.getTerm(index), log.getType(index), payload);
+  }
+
+  /** Keeps the compressed form of {@code payload}, which was just proposed, for the followers. */
+  void retainCompressedProposal(long term, byte[] payload) {
+    CompressedPayload compressed = log.copyLastCompressedPayload();
+    if (compressed != null) {
+      unsentEntries.add(new Entry(term, Entry.COMMAND, payload, compressed));
+    }
+  }
+
+  void discardCompressedProposals() {
+    unsentEntries.clear();
   }
 
   @Override
@@ -131,7 +155,7 @@ final class WalRaftLog implements RaftLog {
   @Override
   public void append(long index, Entry entry) {
     log.recordParticipation();
-    log.append(index, entry.term(), entry.type(), entry.payload());
+    log.append(index, entry.term(), entry.type(), entry.payload(), entry.compressed());
     backlog.recordAppend(entry.payload().length);
   }
 

@@ -1,35 +1,80 @@
 package io.lodestar.storage.wal;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.CompressedPayload;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.storage.index.engine.SymbolTable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses single entries with the symbols of one segment, so that each can still be read alone.
  * Immutable. See journal/wal-compression.md.
  */
-final class EntryCodec {
+public final class EntryCodec implements CompressedPayload.Codec {
   /** The end of a payload stays as it is. The encoder reads ahead, and would copy all otherwise. */
   private static final int TAIL_LENGTH = Long.BYTES;
 
   private static final int MIN_PAYLOAD_LENGTH = 64;
 
+  /** A shard's links and its WAL then share one copy of the symbols in the CPU cache. */
+  private static final Interner<EntryCodec> INTERNER = Interners.newWeakInterner();
+
   private final SymbolTable table;
 
-  EntryCodec(SymbolTable table) {
+  /** Grows with each training in the cluster. It is not stored. */
+  private final long generation;
+
+  private final int hashCode;
+
+  private EntryCodec(SymbolTable table, long generation) {
     this.table = table;
+    this.generation = generation;
+    hashCode = Arrays.hashCode(table.getSymbols());
+  }
+
+  static EntryCodec create(SymbolTable table, long generation) {
+    return INTERNER.intern(new EntryCodec(table, generation));
+  }
+
+  /** Reverses {@link #write}. */
+  public static EntryCodec read(ByteReader input) {
+    long generation = input.readVarLong();
+    return create(readTable(input), generation);
   }
 
   /** Reads the body of a {@link RecordFormat#SYMBOLS} record. */
   static EntryCodec readSymbols(ByteReader body) {
+    return create(readTable(body), 0);
+  }
+
+  private static SymbolTable readTable(ByteReader input) {
     long[] symbols = new long[SymbolTable.SLOT_COUNT];
-    while (body.hasRemaining()) {
-      long symbol = body.readLong();
+    while (input.hasRemaining()) {
+      long symbol = input.readLong();
       symbols[SymbolTable.getSlot(symbol)] = symbol;
     }
-    return new EntryCodec(new SymbolTable(symbols));
+    return new SymbolTable(symbols);
+  }
+
+  @Override
+  public void write(ByteWriter output) {
+    output.writeVarLong(generation);
+    output.writeBytes(encodeSymbols());
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  /** All shards order codecs alike, and so come to use the same one. */
+  boolean supersedes(EntryCodec other) {
+    return generation == other.generation
+        ? hashCode > other.hashCode
+        : generation > other.generation;
   }
 
   byte[] encodeSymbols() {
@@ -62,11 +107,37 @@ final class EntryCodec {
     return headLength + TAIL_LENGTH;
   }
 
-  /** {@code buffer} is overwritten. */
-  byte[] decode(byte[] array, int offset, int length, ByteWriter buffer) {
-    buffer.clear();
-    table.decodeValue(array, offset, buffer);
-    buffer.writeBytes(array, offset + length - TAIL_LENGTH, TAIL_LENGTH);
-    return buffer.toByteArray();
+  @Override
+  public byte[] decode(byte[] array, int offset, int length) {
+    if (length <= TAIL_LENGTH) {
+      throw new MalformedDataException("a compressed entry has only " + length + " bytes");
+    }
+    int payloadLength = readPayloadLength(array, offset, length);
+    if (payloadLength > (long) length * Long.BYTES) {
+      throw new MalformedDataException(length + " compressed bytes cannot hold " + payloadLength);
+    }
+    byte[] payload = new byte[payloadLength];
+    try {
+      table.decodeValue(array, offset, payload, 0);
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedDataException("a compressed entry of " + length + " bytes is truncated");
+    }
+    System.arraycopy(
+        array, offset + length - TAIL_LENGTH, payload, payloadLength - TAIL_LENGTH, TAIL_LENGTH);
+    return payload;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof EntryCodec codec
+            && generation == codec.generation
+            && hashCode == codec.hashCode
+            && Arrays.equals(table.getSymbols(), codec.table.getSymbols()));
+  }
+
+  @Override
+  public int hashCode() {
+    return hashCode;
   }
 }

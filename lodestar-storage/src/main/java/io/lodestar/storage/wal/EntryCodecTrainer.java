@@ -4,9 +4,14 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.runs.SymbolTrainer;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Samples a WAL's entries, and trains the codec of its later segments. Used on the loop. */
+/**
+ * Samples a WAL's entries, and trains the codec of its later segments. It adopts a peer's newer
+ * codec, because a follower can store the leader's compressed bytes only if both use the same. Used
+ * on the loop.
+ */
 final class EntryCodecTrainer {
   /** Training on half of this takes about 20 ms of CPU time. */
   private static final int MAX_SAMPLE_LENGTH = 256 << 10;
@@ -15,14 +20,20 @@ final class EntryCodecTrainer {
   private static final int MAX_PART_LENGTH = 2 << 10;
 
   private static final int SAMPLING_INTERVAL = 4;
-  private static final int SEGMENTS_PER_TRAINING = 16;
+  private static final int SEGMENTS_PER_TRAINING = 64;
+
+  private record Training(EntryCodec codec, boolean isWorthwhile) {}
 
   private final Executor executor;
   private final int sampleLength;
   private @Nullable ByteWriter sample = new ByteWriter(0);
   private int entryCount;
   private int segmentCount;
-  private volatile @Nullable EntryCodec codec;
+  private long lastGeneration;
+  private @Nullable EntryCodec codec;
+
+  /** A finished training that {@link #startSegment} has not taken yet. */
+  private final AtomicReference<@Nullable Training> training = new AtomicReference<>();
 
   EntryCodecTrainer(Executor executor, int segmentSize) {
     this.executor = executor;
@@ -38,12 +49,27 @@ final class EntryCodecTrainer {
     current.writeBytes(payload, 0, Math.min(payload.length, MAX_PART_LENGTH));
     if (current.getLength() >= sampleLength) {
       sample = null;
-      executor.execute(() -> codec = trainCodec(current.getArray()));
+      long generation = ++lastGeneration;
+      executor.execute(() -> training.set(trainCodec(current.getArray(), generation)));
+    }
+  }
+
+  /** Takes the codec of an entry that a leader has compressed. */
+  void offerCodec(EntryCodec offered) {
+    if (codec == null ? offered.getGeneration() >= lastGeneration : offered.supersedes(codec)) {
+      codec = offered;
+      lastGeneration = Math.max(lastGeneration, offered.getGeneration());
+      segmentCount = 0;
+      sample = null;
     }
   }
 
   /** Returns the codec of a new segment, or null if the entries are not worth compressing. */
   @Nullable EntryCodec startSegment() {
+    Training finished = training.getAndSet(null);
+    if (finished != null && (codec == null || finished.codec().supersedes(codec))) {
+      codec = finished.isWorthwhile() ? finished.codec() : null;
+    }
     if (++segmentCount % SEGMENTS_PER_TRAINING == 0 && sample == null) {
       sample = new ByteWriter(0);
     }
@@ -51,9 +77,10 @@ final class EntryCodecTrainer {
   }
 
   /** Trains on one half of the sample, and tests on the other. */
-  private @Nullable EntryCodec trainCodec(byte[] bytes) {
-    var candidate = new EntryCodec(SymbolTrainer.trainTable(bytes, sampleLength / 2));
+  private Training trainCodec(byte[] bytes, long generation) {
+    var candidate =
+        EntryCodec.create(SymbolTrainer.trainTable(bytes, sampleLength / 2), generation);
     byte[] secondHalf = Arrays.copyOfRange(bytes, sampleLength / 2, sampleLength);
-    return candidate.tryEncode(secondHalf, new ByteWriter()) ? candidate : null;
+    return new Training(candidate, candidate.tryEncode(secondHalf, new ByteWriter()));
   }
 }

@@ -1,6 +1,5 @@
 package io.lodestar.storage.wal;
 
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -95,8 +94,6 @@ final class EntryReader {
     /** The segment of each run of positions, in order. */
     final List<WalSegment> segments = new ArrayList<>();
 
-    final ByteWriter decodingBuffer = new ByteWriter(0);
-
     Read(long groupId, long fromIndex, int count) {
       this.groupId = groupId;
       this.fromIndex = fromIndex;
@@ -175,7 +172,7 @@ final class EntryReader {
           RecordFormat.getEntryType(buffer, start),
           RecordFormat.isCompressed(buffer, start)
               ? Objects.requireNonNull(segment.codec)
-                  .decode(buffer, payloadOffset, endOffset - payloadOffset, decodingBuffer)
+                  .decode(buffer, payloadOffset, endOffset - payloadOffset)
               : Arrays.copyOfRange(buffer, payloadOffset, endOffset));
     }
 

@@ -1,5 +1,6 @@
 package io.lodestar.storage.wal;
 
+import io.lodestar.core.bytes.CompressedPayload;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,18 @@ public interface GroupLog {
   List<WalEntry> listControlEntries();
 
   /** Appends an entry. An {@code index} at or below the last index replaces that suffix. */
-  void append(long index, long term, byte type, byte[] payload);
+  default void append(long index, long term, byte type, byte[] payload) {
+    append(index, term, type, payload, null);
+  }
+
+  /**
+   * Stores {@code compressed} instead of compressing the payload, if this WAL has the same codec.
+   */
+  void append(
+      long index, long term, byte type, byte[] payload, @Nullable CompressedPayload compressed);
+
+  /** Returns the compressed form of the entry that was just appended, or null if it has none. */
+  @Nullable CompressedPayload copyLastCompressedPayload();
 
   /** Removes the entries from {@code fromIndex} on. */
   void truncateSuffix(long fromIndex);

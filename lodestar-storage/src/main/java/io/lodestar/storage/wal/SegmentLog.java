@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.CompressedPayload;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,14 +57,21 @@ final class SegmentLog {
 
   /** Appends a record with an index and a term, and returns its position. */
   long appendIndexedRecord(
-      int type, long groupId, int sequence, long index, int term, byte entryType, byte[] payload) {
+      int type,
+      long groupId,
+      int sequence,
+      long index,
+      int term,
+      byte entryType,
+      byte[] payload,
+      @Nullable CompressedPayload compressed) {
     checkLength(RecordFormat.INDEXED_HEADER_SIZE, payload);
     ByteWriter buffer = getBuffer();
     int start = buffer.reserve(RecordFormat.INDEXED_HEADER_SIZE);
     boolean isCompressed =
         (type == RecordFormat.ENTRY || type == RecordFormat.MOVED_ENTRY)
             && entryType == GroupLog.DATA_TYPE
-            && tryCompress(payload, buffer);
+            && tryCompress(payload, compressed, buffer);
     if (!isCompressed) {
       buffer.writeBytes(payload);
     }
@@ -73,6 +82,26 @@ final class SegmentLog {
         isCompressed ? type | RecordFormat.COMPRESSED_FLAG : type,
         groupId,
         sequence);
+  }
+
+  /** Returns null unless the entry at {@code position} is compressed, and in the newest chunk. */
+  @Nullable CompressedPayload copyCompressedPayload(long position) {
+    if (chunks.isEmpty()
+        || activeSegment.codec == null
+        || WalSegment.getSequence(position) != activeSegment.header.sequence()) {
+      return null;
+    }
+    byte[] records = chunks.getLast().records().getArray();
+    int start = WalSegment.getOffset(position) - chunks.getLast().offset();
+    if (start < 0 || !RecordFormat.isCompressed(records, start)) {
+      return null;
+    }
+    byte[] bytes =
+        Arrays.copyOfRange(
+            records,
+            start + RecordFormat.INDEXED_HEADER_SIZE,
+            start + RecordFormat.getLength(records, start));
+    return new CompressedPayload(activeSegment.codec, bytes, 0, bytes.length);
   }
 
   /** Hands the unflushed records to a flush. */
@@ -181,9 +210,18 @@ final class SegmentLog {
     return getAppendedBytes() - getOldestSegment().baseBytes;
   }
 
-  private boolean tryCompress(byte[] payload, ByteWriter buffer) {
-    if (trainer != null) {
-      trainer.offerPayload(payload);
+  private boolean tryCompress(
+      byte[] payload, @Nullable CompressedPayload compressed, ByteWriter buffer) {
+    if (trainer == null) {
+      return false;
+    }
+    trainer.offerPayload(payload);
+    if (compressed != null && compressed.codec() instanceof EntryCodec codec) {
+      if (codec.equals(activeSegment.codec)) {
+        buffer.writeBytes(compressed.array(), compressed.offset(), compressed.length());
+        return true;
+      }
+      trainer.offerCodec(codec);
     }
     return activeSegment.codec != null && activeSegment.codec.tryEncode(payload, buffer);
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.CompressedPayload;
 import io.lodestar.core.bytes.DeduplicatedBytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,7 +117,8 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
-  public void append(long index, long term, byte type, byte[] payload) {
+  public void append(
+      long index, long term, byte type, byte[] payload, @Nullable CompressedPayload compressed) {
     checkArgument(
         payload.length <= MAX_PAYLOAD_BYTES,
         "payload of %s bytes exceeds the limit of %s",
@@ -126,14 +128,19 @@ final class SharedGroupLog implements GroupLog {
     if (index != getLastIndex() + 1) {
       removeSuffix(checkEntryIndex(index));
     }
-    writeEntry(RecordFormat.ENTRY, index, storedTerm, type, payload);
+    writeEntry(RecordFormat.ENTRY, index, storedTerm, type, payload, compressed);
+  }
+
+  @Override
+  public @Nullable CompressedPayload copyLastCompressedPayload() {
+    return log.copyCompressedPayload(entries.getPosition(checkEntryIndex(getLastIndex())));
   }
 
   @Override
   public void truncateSuffix(long fromIndex) {
     if (fromIndex <= getLastIndex()) {
       removeSuffix(checkEntryIndex(fromIndex));
-      appendIndexedRecord(RecordFormat.TRUNCATE, fromIndex, 0, DATA_TYPE, GroupState.EMPTY);
+      appendIndexedRecord(RecordFormat.TRUNCATE, fromIndex, 0, GroupState.EMPTY);
     }
   }
 
@@ -289,7 +296,7 @@ final class SharedGroupLog implements GroupLog {
     if (isInSegment(index, segmentSequence)) {
       accountEntries(index, index + 1, -1);
       writeEntry(
-          RecordFormat.MOVED_ENTRY, index, (int) entry.term(), entry.type(), entry.payload());
+          RecordFormat.MOVED_ENTRY, index, (int) entry.term(), entry.type(), entry.payload(), null);
       state.lastMovedIndex = Math.max(state.lastMovedIndex, index);
     }
   }
@@ -303,8 +310,16 @@ final class SharedGroupLog implements GroupLog {
     return log.getBytesAfter(entries.getPosition(index)) > retainedBytes;
   }
 
-  private void writeEntry(int recordType, long index, int term, byte type, byte[] payload) {
-    long position = appendIndexedRecord(recordType, index, term, type, payload);
+  private void writeEntry(
+      int recordType,
+      long index,
+      int term,
+      byte type,
+      byte[] payload,
+      @Nullable CompressedPayload compressed) {
+    long position =
+        log.appendIndexedRecord(
+            recordType, state.groupId, takeSequence(), index, term, type, payload, compressed);
     entries.put(
         index, position, term, type, payload.length, (int) (log.getEndPosition() - position));
     cache.addPayload(entries, index, payload);
@@ -315,7 +330,7 @@ final class SharedGroupLog implements GroupLog {
     var payload = new ByteWriter(Long.BYTES + snapshot.length);
     payload.writeLong(entries.isEmpty() ? index : getLastIndex());
     payload.writeBytes(snapshot);
-    long position = appendIndexedRecord(recordType, index, term, DATA_TYPE, payload.getArray());
+    long position = appendIndexedRecord(recordType, index, term, payload.getArray());
     accountLogStart(-1);
     state.startIndex = index;
     state.startTerm = term;
@@ -324,10 +339,9 @@ final class SharedGroupLog implements GroupLog {
     accountLogStart(1);
   }
 
-  private long appendIndexedRecord(
-      int recordType, long index, int term, byte entryType, byte[] payload) {
+  private long appendIndexedRecord(int recordType, long index, int term, byte[] payload) {
     return log.appendIndexedRecord(
-        recordType, state.groupId, takeSequence(), index, term, entryType, payload);
+        recordType, state.groupId, takeSequence(), index, term, DATA_TYPE, payload, null);
   }
 
   private void removeSuffix(long fromIndex) {

@@ -82,26 +82,50 @@ public final class SymbolTable {
   /** Appends the value at {@code offset}, whose checksum has been verified. */
   public void decodeValue(byte[] source, int offset, ByteWriter output) {
     int length = getDecodedLength(source, offset);
-    int position = offset + Bytes.getVarIntLength(length);
     int target = output.reserve(length + SLACK_LENGTH);
-    int end = target + length;
-    byte[] array = output.getArray();
+    decodeValue(source, offset, output.getArray(), target);
+    output.truncate(target + length);
+  }
+
+  /**
+   * Writes the value to {@code output} at {@code start}, and may overwrite the next seven bytes.
+   */
+  public void decodeValue(byte[] source, int offset, byte[] output, int start) {
+    int length = getDecodedLength(source, offset);
+    int position = offset + Bytes.getVarIntLength(length);
+    int target = start;
+    int end = start + length;
     while (target < end) {
+      if (position <= source.length - Long.BYTES) {
+        // Copies the leading bytes that stand for themselves without a branch, which would
+        // mispredict.
+        long word = Bytes.getLong(source, position);
+        int count = Long.numberOfTrailingZeros(word & SIGN_BITS) >>> 3;
+        Bytes.putLong(output, target, word);
+        position += count;
+        target += count;
+        if (target >= end) {
+          break;
+        }
+      }
       int token = source[position++] & 0xff;
       if (token < MATCH_TOKEN) {
-        array[target++] = (byte) token;
+        output[target++] = (byte) token;
       } else if (token < LITERALS_TOKEN) {
         int code = (token - MATCH_TOKEN) << Byte.SIZE | (source[position++] & 0xff);
-        Bytes.putLong(array, target, symbols[code & (SLOT_COUNT - 1)]);
+        Bytes.putLong(output, target, symbols[code & (SLOT_COUNT - 1)]);
         target += (code >>> SLOT_BITS) + MIN_MATCH_LENGTH;
       } else {
         int count = token - LITERALS_TOKEN + 1;
-        System.arraycopy(source, position, array, target, count);
+        if (count <= Long.BYTES && position <= source.length - Long.BYTES) {
+          Bytes.putLong(output, target, Bytes.getLong(source, position));
+        } else {
+          System.arraycopy(source, position, output, target, count);
+        }
         position += count;
         target += count;
       }
     }
-    output.truncate(end);
   }
 
   /** Appends a row in {@link RowLayout} with its value encoded, unless that is empty. */
