@@ -157,7 +157,7 @@ final class HostedReplica implements Replica {
     if (!applies) {
       requestApplying();
     } else if (applier.applyBatch(canApply, commandConsumer)) {
-      host.scheduleApplying(this);
+      host.getCycle().scheduleApplying(this);
     }
     if (raft.getLatestConfigurationIndex() != reportedConfigurationIndex
         || raft.getCommitIndex() < reportedConfigurationIndex) {
@@ -179,7 +179,7 @@ final class HostedReplica implements Replica {
     }
     raft.deliverReads();
     if (raft.needsFlush() || raft.needsSync()) {
-      host.scheduleFlush(this);
+      host.scheduleSending(this);
     }
   }
 
@@ -288,7 +288,7 @@ final class HostedReplica implements Replica {
     }
     addBacklog(payload.length);
     host.getBacklogReads().recordProposal(payload.length);
-    host.getRounds().onProposed(this);
+    host.scheduleSending(this);
     return lastProposedIndex;
   }
 
@@ -302,7 +302,7 @@ final class HostedReplica implements Replica {
 
   @Override
   public void requestSeal() {
-    host.getRounds().add(this);
+    host.getCycle().scheduleRound(this);
   }
 
   @Override
@@ -566,9 +566,9 @@ final class HostedReplica implements Replica {
     long entryCount = countUnappliedEntries();
     if (entryCount > (raft.isLeader() ? 0 : MAX_DELAYED_ENTRY_COUNT)
         || applier.hasLoadedEntries()) {
-      host.scheduleApplying(this);
+      host.getCycle().scheduleApplying(this);
     } else if (entryCount > 0) {
-      host.delayApplying(this);
+      host.getCycle().delayApplying(this);
     }
   }
 

@@ -16,7 +16,6 @@ import io.lodestar.raft.Message.RecoveryRequest;
 import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
-import io.lodestar.server.concurrent.PacedTask;
 import io.lodestar.server.network.BulkSender;
 import io.lodestar.server.network.SendWindows;
 import io.lodestar.server.replication.ReplicaQueue.Kind;
@@ -37,14 +36,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the replicas of one shard. It works in steps that each serve all groups at once: process
- * (apply and answer reads), flush (one frame per peer), sync (one fsync) and tick. A replica takes
- * part in a step only while it has work for it, so an idle group costs nothing.
+ * Hosts the replicas of one shard, and connects them to its peers, its disk, its ticks and its
+ * {@link ShardCycle}.
  */
 public final class RaftReplicaHost implements ReplicaHost {
-  /** One write on an idle shard takes this many flushes at most: its entry and acknowledgments. */
-  private static final int FLUSH_BURST = 4;
-
   /** How many election timeouts a graceful stop waits for its handovers. */
   private static final int HANDOVER_TIMEOUTS = 3;
 
@@ -60,25 +55,14 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final StoredGroups storedGroups;
   private final Peers peers;
   private final DiskMonitor disk;
-  private final PacedTask processTask;
-  private final PacedTask flushTask;
+  private final ShardCycle cycle;
   private final Long2ObjectMap<HostedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
   private final Map<Long, PublishedReplica> publishedReplicas = new ConcurrentHashMap<>();
-  private final ReplicaQueue processQueue = new ReplicaQueue(Kind.PROCESS);
-  private final ReplicaQueue flushQueue = new ReplicaQueue(Kind.FLUSH);
-  private final ReplicaQueue nextSyncQueue = new ReplicaQueue(Kind.NEXT_SYNC);
-  private final ReplicaQueue currentSyncQueue = new ReplicaQueue(Kind.CURRENT_SYNC);
   private final ReplicaQueue tickQueue = new ReplicaQueue(Kind.TICK);
-  private final ReplicaQueue readQueue = new ReplicaQueue(Kind.READ);
-  private final SliceScheduler slices;
-  private final ApplyQueue leaderApplyQueue;
-  private final ApplyQueue followerApplyQueue;
-  private final ApplyDelay applyDelay;
   private final BacklogReads backlogReads;
   private final SendWindows sendWindows;
   private final LongSupplier cpuDemandNanos;
-  private final RoundRunner rounds;
-  private final PacedTask readTask;
+
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
   private @Nullable ShardIndex index;
@@ -88,8 +72,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   private long electionCount;
   private int leaderCount;
-  private boolean flushing;
-  private boolean syncing;
+
   private boolean stopping;
   private int stoppingTicks;
   private boolean placementsCurrent;
@@ -124,24 +107,9 @@ public final class RaftReplicaHost implements ReplicaHost {
         new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
     cpuDemandNanos = environment::takeCpuDemandNanos;
     disk = new DiskMonitor(wal, options.stallTicks());
-    processTask = new PacedTask(loop, 0, 1, () -> processQueue.drain(HostedReplica::process));
-    slices = new SliceScheduler(loop);
-    leaderApplyQueue = new ApplyQueue(slices, Kind.LEADER_APPLY, 0);
-    followerApplyQueue = new ApplyQueue(slices, Kind.FOLLOWER_APPLY, options.sealIntervalNanos());
-    applyDelay = new ApplyDelay(loop, this::scheduleApplying);
-    readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
+    cycle = new ShardCycle(loop, options, new CycleShard());
     backlogReads = new BacklogReads(loop);
     this.sendWindows = sendWindows;
-    rounds =
-        new RoundRunner(
-            loop,
-            slices,
-            options.sealIntervalNanos(),
-            this::getRoundTripNanos,
-            () -> index == null ? 0 : index.getWriteReadCount(),
-            this::requestFlush,
-            this::scheduleFlush);
-    flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);
     tickDueNanos = loop.getNanoTime() + options.tickNanos();
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
   }
@@ -209,7 +177,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   @Override
   public boolean isRoundScheduled() {
-    return rounds.isScheduled();
+    return cycle.isRoundScheduled();
   }
 
   @Override
@@ -345,13 +313,13 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
-  public SliceScheduler getSlices() {
-    return slices;
+  public AdmissionSteps getAdmissionSteps() {
+    return cycle;
   }
 
   @Override
   public void runAfterApplying(Runnable task) {
-    leaderApplyQueue.runAfterPass(task);
+    cycle.runAfterApplying(task);
   }
 
   @Override
@@ -365,6 +333,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   public void close() {
     closed = true;
     tickTimer.cancel();
+    cycle.close();
     replicas.values().forEach(HostedReplica::close);
     replicas.clear();
     peers.close();
@@ -394,8 +363,8 @@ public final class RaftReplicaHost implements ReplicaHost {
     return memory;
   }
 
-  RoundRunner getRounds() {
-    return rounds;
+  ShardCycle getCycle() {
+    return cycle;
   }
 
   DiskMonitor getDisk() {
@@ -428,91 +397,29 @@ public final class RaftReplicaHost implements ReplicaHost {
     OutboundLink link = peers.getLink(targetNodeId, groupId);
     if (link != null) {
       link.addMessage(groupId, message);
-      requestFlush();
+      cycle.requestFrames();
     }
   }
 
   void scheduleProcessing(HostedReplica replica) {
-    processQueue.add(replica);
+    cycle.scheduleProcessing(replica);
     scheduleTick(replica);
-    processTask.request();
   }
 
   /** Waiting reads need ticks, for their retries and their deadline. */
   void scheduleReads(HostedReplica replica) {
-    readQueue.add(replica);
+    cycle.scheduleReads(replica);
     tickQueue.add(replica);
-    readTask.request();
   }
 
-  void scheduleApplying(HostedReplica replica) {
-    (replica.getRaft().isLeader() ? leaderApplyQueue : followerApplyQueue).add(replica);
-  }
-
-  void delayApplying(HostedReplica follower) {
-    applyDelay.add(follower);
-  }
-
-  void scheduleFlush(HostedReplica replica) {
-    flushQueue.add(replica);
+  void scheduleSending(HostedReplica replica) {
+    cycle.scheduleSending(replica);
     scheduleTick(replica);
-    requestFlush();
   }
 
   private void scheduleTick(HostedReplica replica) {
-    if (replica.getRaft().needsTicks()) {
+    if (!tickQueue.contains(replica) && replica.getRaft().needsTicks()) {
       tickQueue.add(replica);
-    }
-  }
-
-  void requestFlush() {
-    if (!flushing) {
-      flushTask.request();
-    }
-  }
-
-  private void flush() {
-    if (closed) {
-      return;
-    }
-    flushing = true;
-    rounds.startIfDue();
-    flushQueue.drain(this::flushReplica);
-    peers.flushMessages();
-    flushing = false;
-    if (!flushQueue.isEmpty() || rounds.isDue()) {
-      requestFlush();
-    }
-    if (!syncing && !nextSyncQueue.isEmpty()) {
-      nextSyncQueue.drain(
-          replica -> {
-            replica.getRaft().beginSync();
-            currentSyncQueue.add(replica);
-          });
-      syncing = true;
-
-      wal.sync(this::completeSync);
-    }
-  }
-
-  private void flushReplica(HostedReplica replica) {
-    replica.sendMessages();
-    if (!replica.isClosed() && replica.getRaft().needsSync()) {
-      nextSyncQueue.add(replica);
-    }
-  }
-
-  private void completeSync() {
-    syncing = false;
-    updateUnsyncedMemory();
-    disk.onSyncCompleted(wal.getLastSyncNanos());
-    currentSyncQueue.drain(
-        replica -> {
-          replica.getRaft().completeSync();
-          replica.wake();
-        });
-    if (!nextSyncQueue.isEmpty()) {
-      requestFlush();
     }
   }
 
@@ -528,7 +435,7 @@ public final class RaftReplicaHost implements ReplicaHost {
       disk.setIndexStalled(index.getStallNanos() > options.stallTicks() * options.tickNanos());
     }
     boolean hasLoopChanged = loopMonitor != null && loopMonitor.tick();
-    if (disk.tick(syncing) || hasLoopChanged) {
+    if (disk.tick(cycle.isSyncing()) || hasLoopChanged) {
       replicas.values().forEach(HostedReplica::wake);
     }
     tickQueue.drain(
@@ -537,8 +444,7 @@ public final class RaftReplicaHost implements ReplicaHost {
             tickQueue.add(replica);
           }
 
-          processQueue.add(replica);
-          processTask.request();
+          cycle.scheduleProcessing(replica);
         });
     if (!handoverCallbacks.isEmpty()
         && (++stoppingTicks > HANDOVER_TIMEOUTS * options.raft().electionTicks()
@@ -567,6 +473,33 @@ public final class RaftReplicaHost implements ReplicaHost {
     for (HostedReplica replica : replicas.values()) {
       event.accept(replica.getRaft());
       replica.wake();
+    }
+  }
+
+  private final class CycleShard implements ShardCycle.Shard {
+    @Override
+    public void sendFrames() {
+      peers.flushMessages();
+    }
+
+    @Override
+    public void startSync(Runnable onDurable) {
+      wal.sync(
+          () -> {
+            updateUnsyncedMemory();
+            disk.onSyncCompleted(wal.getLastSyncNanos());
+            onDurable.run();
+          });
+    }
+
+    @Override
+    public long getRoundTripNanos() {
+      return peers.getRoundTripNanos();
+    }
+
+    @Override
+    public long getWriteReadCount() {
+      return index == null ? 0 : index.getWriteReadCount();
     }
   }
 
@@ -670,7 +603,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     public void onPeerWritable() {
       for (HostedReplica replica : replicas.values()) {
         if (replica.getRaft().isLeader()) {
-          scheduleFlush(replica);
+          scheduleSending(replica);
         }
       }
     }

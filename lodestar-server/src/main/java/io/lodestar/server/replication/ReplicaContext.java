@@ -67,7 +67,7 @@ final class ReplicaContext implements RaftContext {
         && appendLink.getNodeId() == nodeId
         && !appendLink.isClosed()) {
       appendLink.addReply(groupId, message);
-      host.requestFlush();
+      host.getCycle().requestFrames();
     } else if (message instanceof Message.VoteResponse vote
         && replica.getStateMachine().isDropped()) {
       host.send(nodeId, groupId, vote.withDrop());

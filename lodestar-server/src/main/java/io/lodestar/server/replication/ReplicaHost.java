@@ -111,10 +111,12 @@ public interface ReplicaHost {
   /** Returns the typical round trip to the peers, or 0 if there are none. */
   long getRoundTripNanos();
 
-  /** Returns the scheduler of all bulk work on this loop. */
-  SliceScheduler getSlices();
+  AdmissionSteps getAdmissionSteps();
 
-  /** Runs {@code task} once the leaders that are applying entries have each had their turn. */
+  /**
+   * Runs {@code task} after this call, once the leaders that are applying entries have each had
+   * their turn.
+   */
   void runAfterApplying(Runnable task);
 
   /**

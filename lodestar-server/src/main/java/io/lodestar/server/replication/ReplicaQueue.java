@@ -16,7 +16,7 @@ final class ReplicaQueue {
     APPLY_DELAY,
     SEAL,
     SEALED,
-    FLUSH,
+    SEND,
     NEXT_SYNC,
     CURRENT_SYNC,
     TICK
@@ -46,6 +46,10 @@ final class ReplicaQueue {
     List<HostedReplica> urgent = waiting.stream().filter(isUrgent).toList();
     waiting.removeIf(isUrgent);
     urgent.reversed().forEach(waiting::addFirst);
+  }
+
+  boolean contains(HostedReplica replica) {
+    return (replica.queueFlags & flag) != 0;
   }
 
   int size() {

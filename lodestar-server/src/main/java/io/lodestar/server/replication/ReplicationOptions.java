@@ -11,15 +11,15 @@ import io.lodestar.raft.RaftOptions;
  *     that was paused does not declare its peers unreachable.
  * @param sealIntervalNanos the time between two entries of a group when many groups are busy. A
  *     round trip above half of it raises it.
- * @param flushIntervalNanos the average time between frames and WAL syncs under load. An idle shard
- *     flushes at once.
+ * @param minIntervalNanos the least average time between two rounds, two sends or two WAL syncs. An
+ *     idle shard starts each at once.
  * @param confirmationIntervalNanos the same for rounds that confirm leadership for reads
  * @param stallTicks how long a sync may take before the shard gives up its leaderships
  */
 public record ReplicationOptions(
     long tickNanos,
     long sealIntervalNanos,
-    long flushIntervalNanos,
+    long minIntervalNanos,
     long confirmationIntervalNanos,
     int stallTicks,
     RaftOptions raft) {

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Runs a shard's rounds. A round visits each leader that has waiting writes, and lets it evaluate
@@ -31,12 +30,9 @@ final class RoundRunner {
   private static final long MAX_HOLD_NANOS = 4_000_000;
 
   private final EventLoop loop;
-  private final SealPacer pacer;
-  private final LongSupplier roundTripNanos;
-  private final LongSupplier totalReadCount;
-  private final Runnable requestFlush;
+  private final Consumer<HostedReplica> requeue;
   private final Consumer<HostedReplica> release;
-  private final SliceScheduler.Task task;
+
   private final ReplicaQueue waiting = new ReplicaQueue(Kind.SEAL);
   private final ReplicaQueue held = new ReplicaQueue(Kind.SEALED);
   private final List<HostedReplica> batch = new ArrayList<>();
@@ -48,81 +44,57 @@ final class RoundRunner {
   private int remainingCount;
 
   private int visitCount;
-  private long readCountAtRoundStart;
+
   private long roundStartNanos;
   private long holdStartNanos;
   private boolean sealing;
 
   /**
-   * @param totalReadCount the disk reads that writes have requested
-   * @param requestFlush asks for a call of {@link #startIfDue}
-   * @param release sends and syncs the entries of a replica
+   * @param requeue takes a leader that has writes left for the next round
+   * @param release sends and syncs the entries of a leader
    */
-  RoundRunner(
-      EventLoop loop,
-      SliceScheduler slices,
-      long intervalNanos,
-      LongSupplier roundTripNanos,
-      LongSupplier totalReadCount,
-      Runnable requestFlush,
-      Consumer<HostedReplica> release) {
+  RoundRunner(EventLoop loop, Consumer<HostedReplica> requeue, Consumer<HostedReplica> release) {
     this.loop = loop;
-    this.roundTripNanos = roundTripNanos;
-    this.totalReadCount = totalReadCount;
-    this.requestFlush = requestFlush;
+    this.requeue = requeue;
     this.release = release;
-    pacer = new SealPacer(loop, intervalNanos, requestFlush);
-    task = slices.newTask(this::sealNextBatch);
   }
 
   void add(HostedReplica leader) {
     waiting.add(leader);
-    pacer.recordRequest();
-    if (isDue()) {
-      requestFlush.run();
-    }
   }
 
-  /** Releases the new entry of {@code leader}: at once, unless it belongs to a round. */
-  void onProposed(HostedReplica leader) {
+  /**
+   * Returns whether {@code replica} has an entry of the round in progress, which releases it later.
+   */
+  boolean tryHold(HostedReplica replica) {
     if (sealing) {
-      held.add(leader);
-    } else {
-      release.accept(leader);
+      held.add(replica);
     }
+    return held.contains(replica);
   }
 
-  /** Thread-safe. */
-  boolean isScheduled() {
-    return pacer.isTimerSet();
+  boolean hasWaitingLeaders() {
+    return !waiting.isEmpty();
   }
 
-  boolean isDue() {
-    return !isRunning() && !waiting.isEmpty() && pacer.isDue();
-  }
-
-  /** Runs the first slice of a round in this call, so that a few writes wait for no other task. */
-  void startIfDue() {
-    if (isDue()) {
-      if (!deprivedLeaders.isEmpty()) {
-        waiting.moveToFront(deprivedLeaders::contains);
-        deprivedLeaders.clear();
-      }
-      remainingCount = waiting.size();
-      long readCount = totalReadCount.getAsLong() - readCountAtRoundStart;
-      readCountAtRoundStart += readCount;
-      pacer.recordRound(remainingCount, readCount, roundTripNanos.getAsLong());
-      roundStartNanos = loop.getNanoTime();
-      holdStartNanos = roundStartNanos;
-      task.runSlice();
+  /** Starts a round of all waiting leaders, and returns their number. */
+  int start() {
+    if (!deprivedLeaders.isEmpty()) {
+      waiting.moveToFront(deprivedLeaders::contains);
+      deprivedLeaders.clear();
     }
+    remainingCount = waiting.size();
+    roundStartNanos = loop.getNanoTime();
+    holdStartNanos = roundStartNanos;
+    return remainingCount;
   }
 
-  private boolean isRunning() {
+  boolean isRunning() {
     return remainingCount > 0 || !batch.isEmpty();
   }
 
-  private boolean sealNextBatch() {
+  /** Takes one step of the round in progress, and returns whether it continues. */
+  boolean sealNextBatch() {
     if (batch.isEmpty()) {
       visitCount = 0;
       for (int writeCount = 0; remainingCount > 0 && writeCount < BATCH_WRITE_COUNT; ) {
@@ -142,16 +114,14 @@ final class RoundRunner {
       if (visitCount == 1) {
         deprivedLeaders.addAll(batch);
       }
-      batch.forEach(this::add);
+      batch.forEach(requeue);
       batch.clear();
     }
     if (!isRunning() || nowNanos - holdStartNanos > MAX_HOLD_NANOS) {
       holdStartNanos = nowNanos;
       held.drain(release);
     }
-    if (isDue()) {
-      requestFlush.run();
-    }
+
     return isRunning();
   }
 }

@@ -57,7 +57,8 @@ final class RequestDispatcher {
     this.memorySampler = memorySampler;
     responseMemory = memory.openAccount(MemoryPool.RESPONSE_BUFFERS, shardCount);
     var scheduler =
-        new WriteScheduler(loop, host.getSlices(), host::getBacklogBytes, host::getRoundTripNanos);
+        new WriteScheduler(
+            loop, host.getAdmissionSteps(), host::getBacklogBytes, host::getRoundTripNanos);
     normalAdmission = Admission.create(loop, Priority.NORMAL, memory, shardCount, scheduler);
     lowAdmission =
         Admission.create(
@@ -65,7 +66,7 @@ final class RequestDispatcher {
             Priority.LOW,
             memory,
             shardCount,
-            scheduler.createLowPriorityScheduler(host.getSlices()));
+            scheduler.createLowPriorityScheduler(host.getAdmissionSteps()));
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;

@@ -91,7 +91,7 @@ final class ResponseBuffer {
     if (!resultFlushScheduled) {
       resultFlushScheduled = true;
       holdEndNanos = loop.getNanoTime() + Math.min(queueingNanos / 8, MAX_HOLD_NANOS);
-      loop.execute(() -> host.runAfterApplying(resultFlushTask));
+      host.runAfterApplying(resultFlushTask);
     }
     return openFrame();
   }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.replication.SliceScheduler;
+import io.lodestar.server.replication.AdmissionSteps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -98,7 +98,7 @@ final class WriteScheduler {
           sources.add(this, cost);
         }
       }
-      task.request();
+      requestStep.run();
     }
 
     /** Returns how long the last evaluated frame waited for its turn. */
@@ -131,7 +131,7 @@ final class WriteScheduler {
 
   private final EventLoop loop;
   private final LongSupplier backlogBytes;
-  private final SliceScheduler.Task task;
+  private final Runnable requestStep;
   private final WriteWindow window;
 
   /** The scheduler to which this one yields, if it is that of low priority. */
@@ -163,15 +163,15 @@ final class WriteScheduler {
   /** {@code backlogBytes} returns the size of the entries that are proposed but not applied. */
   WriteScheduler(
       EventLoop loop,
-      SliceScheduler slices,
+      AdmissionSteps steps,
       LongSupplier backlogBytes,
       LongSupplier roundTripNanos) {
-    this(loop, slices, backlogBytes, new WriteWindow(roundTripNanos), null);
+    this(loop, steps, backlogBytes, new WriteWindow(roundTripNanos), null);
   }
 
   private WriteScheduler(
       EventLoop loop,
-      SliceScheduler slices,
+      AdmissionSteps steps,
       LongSupplier backlogBytes,
       WriteWindow window,
       @Nullable WriteScheduler normalScheduler) {
@@ -180,11 +180,11 @@ final class WriteScheduler {
     lastRequestNanos = loop.getNanoTime() - IDLE_NANOS;
     this.loop = loop;
     this.backlogBytes = backlogBytes;
-    task = slices.newTask(this::evaluateNextFrame);
+    requestStep = steps.addStep(this::evaluateNextFrame);
   }
 
-  WriteScheduler createLowPriorityScheduler(SliceScheduler slices) {
-    return new WriteScheduler(loop, slices, backlogBytes, new WriteWindow(() -> 0), this);
+  WriteScheduler createLowPriorityScheduler(AdmissionSteps steps) {
+    return new WriteScheduler(loop, steps, backlogBytes, new WriteWindow(() -> 0), this);
   }
 
   /** Notes a write or lookup of this scheduler's priority. Thread-safe. */
@@ -211,7 +211,7 @@ final class WriteScheduler {
     load.stalled = false;
     windowUsedBytes += load.getShareBytes();
     if (canEvaluate()) {
-      task.request();
+      requestStep.run();
     }
   }
 
@@ -300,7 +300,7 @@ final class WriteScheduler {
       load.progressed = false;
     }
     if (!sources.isEmpty() || !bypassFrames.isEmpty() || !loads.isEmpty()) {
-      task.request();
+      requestStep.run();
     }
   }
 }

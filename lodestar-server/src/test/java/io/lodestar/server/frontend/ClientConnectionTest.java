@@ -24,8 +24,8 @@ import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.quota.NodeQuotas;
+import io.lodestar.server.replication.LoopSteps;
 import io.lodestar.server.replication.ReplicaHost;
-import io.lodestar.server.replication.SliceScheduler;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.server.shard.ShardOptions;
 import io.lodestar.storage.index.ShardIndex;
@@ -283,7 +283,7 @@ class ClientConnectionTest {
             shardIndex,
             createStub(Wal.class, Map.of()),
             createStub(ShardIndex.class, Map.of()),
-            createStub(ReplicaHost.class, Map.of("getSlices", new SliceScheduler(loop))),
+            createStub(ReplicaHost.class, Map.of("getAdmissionSteps", new LoopSteps(loop))),
             createStub(IndexRecovery.class, Map.of()),
             createStub(HistoryFence.class, Map.of()),
             new ShardOptions(0, 1 << 30, memory, Duration.ofHours(1), Duration.ofHours(1)));

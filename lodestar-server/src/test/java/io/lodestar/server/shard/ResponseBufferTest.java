@@ -92,7 +92,7 @@ class ResponseBufferTest {
             ReplicaHost.class,
             (_, method, arguments) -> {
               if (method.getName().equals("runAfterApplying")) {
-                ((Runnable) arguments[0]).run();
+                loop.execute((Runnable) arguments[0]);
                 return null;
               }
               return roundTrip.toNanos();

@@ -6,7 +6,7 @@ import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.WriteRequestBatch;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.security.Caller;
-import io.lodestar.server.replication.SliceScheduler;
+import io.lodestar.server.replication.LoopSteps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ class WriteSchedulerTest {
 
   private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
   private final WriteScheduler scheduler =
-      new WriteScheduler(loop, new SliceScheduler(loop), () -> 0, () -> 0);
+      new WriteScheduler(loop, new LoopSteps(loop), () -> 0, () -> 0);
   private final List<WriteRequestBatch> evaluated = new ArrayList<>();
 
   @Test
@@ -179,9 +179,7 @@ class WriteSchedulerTest {
   }
 
   private WriteScheduler.Source openLowPrioritySource() {
-    return scheduler
-        .createLowPriorityScheduler(new SliceScheduler(loop))
-        .openSource(evaluated::addAll);
+    return scheduler.createLowPriorityScheduler(new LoopSteps(loop)).openSource(evaluated::addAll);
   }
 
   /** Returns 600 connections with one frame each, of which most wait for the window. */

@@ -2,8 +2,13 @@ package io.lodestar.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.CompressedPayload;
+import io.lodestar.core.bytes.MalformedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +43,71 @@ class WalCompressionTest {
     assertThat(fixture.readEntries(group))
         .extracting(WalEntry::payload)
         .containsExactlyElementsOf(payloads);
+  }
+
+  @Test
+  void followerAdoptsTheLeadersCodecAndThenStoresItsBytes() throws IOException {
+    var follower = new WalFixture(2, SEGMENT_SIZE, /* cacheSize= */ 0);
+    follower.enableCompression();
+    follower.open();
+    follower.wal.markCurrent();
+    GroupLog followerLog = follower.wal.createGroup(1);
+    CompressedPayload sent = compressPayload();
+    var wire = new ByteWriter();
+    sent.codec().write(wire);
+    var received =
+        new CompressedPayload(
+            EntryCodec.read(new ByteReader(wire.toByteArray())),
+            sent.array(),
+            sent.offset(),
+            sent.length());
+    byte[] payload = received.decode();
+    assertThat(payload).isEqualTo(payloads.getLast());
+
+    for (int index = 1; index <= 100; index++) {
+      followerLog.append(index, 1, GroupLog.DATA_TYPE, payload, received);
+    }
+
+    assertThat(followerLog.copyLastCompressedPayload())
+        .satisfies(
+            stored -> {
+              assertThat(stored.codec()).isEqualTo(sent.codec());
+              assertThat(stored.array()).isEqualTo(sent.array());
+            });
+    follower.sync();
+    follower.open();
+    assertThat(follower.readEntries(follower.wal.getGroup(1)))
+        .hasSize(100)
+        .allSatisfy(entry -> assertThat(entry.payload()).isEqualTo(payload));
+  }
+
+  @Test
+  void damagedCompressedPayloadIsDecodedOrReportedAsMalformed() {
+    CompressedPayload intact = compressPayload();
+    int malformedCount = 0;
+    for (int attempt = 0; attempt < 20_000; attempt++) {
+      byte[] bytes = Arrays.copyOf(intact.array(), 1 + fixture.random.nextInt(intact.length()));
+      bytes[fixture.random.nextInt(bytes.length)] = (byte) fixture.random.nextInt();
+      try {
+        byte[] unused = intact.codec().decode(bytes, 0, bytes.length);
+      } catch (MalformedDataException e) {
+        malformedCount++;
+      }
+    }
+
+    assertThat(malformedCount).isPositive();
+  }
+
+  /** Appends payloads until one is compressed. */
+  private CompressedPayload compressPayload() {
+    GroupLog group = fixture.wal.getGroup(1);
+    CompressedPayload compressed = null;
+    while (compressed == null) {
+      payloads.add(fixture.newPayload(PAYLOAD_LENGTH));
+      group.append(group.getLastIndex() + 1, 1, GroupLog.DATA_TYPE, payloads.getLast());
+      compressed = group.copyLastCompressedPayload();
+    }
+    return compressed;
   }
 
   @Test
