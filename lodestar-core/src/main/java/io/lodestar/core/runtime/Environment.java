@@ -36,11 +36,8 @@ public interface Environment {
 
   Network getNetwork();
 
-  /**
-   * Returns how long the calling thread has run or waited for a core since its previous call, or 0
-   * if that is unknown.
-   */
-  default long takeCpuDemandNanos() {
+  /** Returns how long the calling thread has run or waited for a core, or 0 if that is unknown. */
+  default long getCpuDemandNanos() {
     return 0;
   }
 

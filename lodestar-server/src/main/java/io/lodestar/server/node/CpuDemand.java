@@ -22,10 +22,10 @@ final class CpuDemand {
 
   private CpuDemand() {}
 
-  /** Returns the calling thread's demand since its previous call, or 0 if that is not counted. */
-  static long takeNanos() {
+  /** Returns the calling thread's demand, or 0 if that is not counted. */
+  static long getTotalNanos() {
     CpuDemand demand = CURRENT.get();
-    long previousNanos = demand.lastTotalNanos;
+
     try {
       if (!demand.unsupported) {
         demand.lastTotalNanos = demand.readTotalNanos();
@@ -34,7 +34,7 @@ final class CpuDemand {
       demand.unsupported = true;
     }
 
-    return demand.lastTotalNanos - previousNanos;
+    return demand.lastTotalNanos;
   }
 
   private long readTotalNanos() throws IOException {

@@ -64,8 +64,8 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
   }
 
   @Override
-  public long takeCpuDemandNanos() {
-    return CpuDemand.takeNanos();
+  public long getCpuDemandNanos() {
+    return CpuDemand.getTotalNanos();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.CpuDemandMeter;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.raft.DiskState;
@@ -105,7 +106,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     storedGroups.markRecoveringIfStale();
     peers =
         new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
-    cpuDemandNanos = environment::takeCpuDemandNanos;
+    cpuDemandNanos = new CpuDemandMeter(environment)::takeNanos;
     disk = new DiskMonitor(wal, options.stallTicks());
     cycle = new ShardCycle(loop, options, new CycleShard());
     backlogReads = new BacklogReads(loop);

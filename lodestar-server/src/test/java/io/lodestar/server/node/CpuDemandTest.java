@@ -20,8 +20,9 @@ class CpuDemandTest {
     }
 
     long startNanos = System.nanoTime();
-    assertThat(CpuDemand.takeNanos()).isGreaterThan(50_000_000);
+    long busyNanos = CpuDemand.getTotalNanos();
+assertThat(busyNanos).isGreaterThan(50_000_000);
     Thread.sleep(100);
-    assertThat(CpuDemand.takeNanos()).isLessThan(System.nanoTime() - startNanos - 50_000_000);
+    assertThat(CpuDemand.getTotalNanos() - busyNanos).isLessThan(System.nanoTime() - startNanos - 50_000_000);
   }
 }

@@ -3,6 +3,7 @@ package io.lodestar.storage.disk;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.runtime.CpuDemandMeter;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import java.io.IOException;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * it. Background work therefore comes in small requests, which take turns. While a foreground class
  * is active, each background queue gets its share of the time; otherwise it runs at full speed.
  * While WAL syncs are {@linkplain SyncCongestion queueing}, it nearly stops.
+ *
+ * <p>Only the time for which a request blocks counts as the device's. Background threads run on
+ * what other threads leave of a core, so a request can take many times that.
  *
  * <p>A queue's <em>backlog</em>, from 0 to 1, raises its shares and its threads' CPU weight. At 1
  * it never waits. See journal/disk-scheduler.md.
@@ -61,6 +65,7 @@ public final class DiskScheduler {
   private final EventLoop loop;
   private final FileDeleter deleter;
   private final SyncCongestion congestion;
+  private final CpuDemandMeter cpuDemand;
   private final Map<IoClass, Activity> activities = new EnumMap<>(IoClass.class);
 
   /** The queues with a running or a waiting request. */
@@ -72,6 +77,7 @@ public final class DiskScheduler {
   public DiskScheduler(Environment environment, Disk disk) {
     this.environment = environment;
     this.disk = disk;
+    cpuDemand = new CpuDemandMeter(environment);
     loop = environment.newEventLoop("disk-scheduler");
     for (IoClass ioClass : IoClass.values()) {
       activities.put(ioClass, new Activity(ioClass, loop.getNanoTime() - ACTIVITY_TIMEOUT_NANOS));
@@ -104,7 +110,8 @@ public final class DiskScheduler {
               IS_IN_FOREGROUND_TASK.set(false);
               long nowNanos = loop.getNanoTime();
               if (ioClass == IoClass.WAL_SYNC) {
-                congestion.recordSync(nowNanos - submitNanos, nowNanos);
+                congestion.recordSync(
+                    Math.max(0, nowNanos - submitNanos - cpuDemand.takeNanos()), nowNanos);
               }
               activity.lastEndNanos = nowNanos;
               activity.pendingCount.decrementAndGet();
@@ -140,7 +147,7 @@ public final class DiskScheduler {
                       try {
                         task.run();
                       } finally {
-                        completeRequest(queue);
+                        completeRequest(queue, cpuDemand.takeNanos());
                       }
                     }));
   }
@@ -188,10 +195,10 @@ public final class DiskScheduler {
     }
   }
 
-  private synchronized void completeRequest(Queue queue) {
+  private synchronized void completeRequest(Queue queue, long cpuDemandNanos) {
     queue.isRunning = false;
     queue.lastEndNanos = loop.getNanoTime();
-    queue.lastDurationNanos = queue.lastEndNanos - queue.lastStartNanos;
+    queue.recordDuration(queue.lastEndNanos - queue.lastStartNanos, cpuDemandNanos);
     queue.waitStartNanos = queue.lastEndNanos;
     if (queue.waiting.isEmpty()) {
       busyQueues.remove(queue);
@@ -207,17 +214,17 @@ public final class DiskScheduler {
     }
     // Requests overlap only as far as the queues' fractions of the time add up to more than 1.
     double totalFraction = 0;
-    int runningCount = 0;
+    double runningFraction = 0;
     for (Queue queue : busyQueues) {
       queue.updateIdleRatio(foregroundShares);
       totalFraction += 1 / (1 + queue.idleRatio);
-      runningCount += queue.isRunning ? 1 : 0;
+      runningFraction += queue.isRunning ? queue.deviceFraction : 0;
     }
     while (true) {
       Queue next = null;
       long minDelayNanos = Long.MAX_VALUE;
       for (Queue queue : busyQueues) {
-        long delayNanos = queue.computeDelayNanos(nowNanos, runningCount < totalFraction);
+        long delayNanos = queue.computeDelayNanos(nowNanos, runningFraction < totalFraction);
         if (delayNanos < minDelayNanos) {
           next = queue;
           minDelayNanos = delayNanos;
@@ -230,7 +237,7 @@ public final class DiskScheduler {
         setTimer(nowNanos + minDelayNanos);
         return;
       }
-      runningCount++;
+      runningFraction += next.deviceFraction;
       next.isRunning = true;
       next.lastStartNanos = nowNanos;
       next.waiting.remove().run();
@@ -281,7 +288,10 @@ public final class DiskScheduler {
     long waitStartNanos;
     long lastStartNanos;
     long lastEndNanos = loop.getNanoTime();
-    long lastDurationNanos;
+    long lastDeviceNanos;
+
+    /** The part of a recent request's duration for which it has blocked, as a moving average. */
+    double deviceFraction = 1;
 
     /** The time that the queue leaves to others, as a multiple of the time that it takes. */
     double idleRatio;
@@ -292,6 +302,13 @@ public final class DiskScheduler {
       checkArgument(!ioClass.isForeground, "ioClass=%s is not a background class", ioClass);
       this.ioClass = ioClass;
       this.backlog = backlog;
+    }
+
+    void recordDuration(long durationNanos, long cpuDemandNanos) {
+      lastDeviceNanos = Math.max(0, durationNanos - cpuDemandNanos);
+      if (durationNanos > 0) {
+        deviceFraction += ((double) lastDeviceNanos / (double) durationNanos - deviceFraction) / 8;
+      }
     }
 
     void updateIdleRatio(int foregroundShares) {
@@ -306,7 +323,7 @@ public final class DiskScheduler {
         return Long.MAX_VALUE;
       }
       long maxDelayNanos = waitStartNanos - nowNanos + MAX_WAIT_NANOS;
-      long delayNanos = lastEndNanos - nowNanos + (long) (idleRatio * (double) lastDurationNanos);
+      long delayNanos = lastEndNanos - nowNanos + (long) (idleRatio * (double) lastDeviceNanos);
       long turnNanos =
           hasFreeSlot || idleRatio == 0 ? Math.min(delayNanos, maxDelayNanos) : maxDelayNanos;
       long pauseNanos =
@@ -320,12 +337,13 @@ public final class DiskScheduler {
 
     void runBlocking(Request request) throws IOException {
       var turn = new CompletableFuture<Boolean>();
+      cpuDemand.takeNanos();
       submitRequest(this, () -> turn.complete(true));
       turn.join();
       try {
         request.run();
       } finally {
-        completeRequest(this);
+        completeRequest(this, cpuDemand.takeNanos());
       }
     }
   }

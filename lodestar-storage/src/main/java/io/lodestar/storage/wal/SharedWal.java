@@ -2,6 +2,7 @@ package io.lodestar.storage.wal;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.runtime.CpuDemandMeter;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.Disk;
@@ -84,7 +85,7 @@ public final class SharedWal implements Wal {
             witness,
             loop,
             syncExecutor,
-            environment::takeCpuDemandNanos,
+            new CpuDemandMeter(environment)::takeNanos,
             this::halt,
             this::trimCache);
     collector =
