@@ -55,3 +55,8 @@ I chose the third, which seemed as good and was simpler. That was wrong once the
 Background work now leaves the idle class only at 90% of its backlog, and may then use every core. The cost is that streams, fsyncs, the collector and the compiler have one core of four, so a cold JVM warms up more slowly.
 
 An unprivileged thread cannot regain priority, and inherits that of the thread that starts it. A pool's threads were started by whichever thread submitted a task, so they now start from one thread of normal priority.
+
+## Idle threads return the core
+
+Linux still gives an idle thread a turn on a busy core, and ends it at the next tick. Beside a busy loop on one core, an idle process got 9 turns in 10 s, of up to 3.96 ms. With a yield every 200 µs it got 126 turns of 0.2 ms.
+Flushes and merges now check for that after each block, and Parquet's writer and reader after each 64 rows or page. One zstd call on a page of text still takes about 0.5 ms, and sorting a bucket's rows about 1 ms (both computed).

@@ -3,6 +3,7 @@ package io.lodestar.parquet;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.row.RowConverter;
+import io.lodestar.core.runtime.IdleThreads;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.SlotMatrix;
 import io.lodestar.parquet.column.ColumnBuffer;
@@ -74,6 +75,7 @@ sealed class RowSplitter permits ChangeSplitter {
     builder.endRows(stagedCount, byteCount);
     staged.clear();
     stagedCount = 0;
+    IdleThreads.yieldIfDue();
   }
 
   /** Returns the index of the row that is being staged. */

@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.bytes.RetentionLimit;
+import io.lodestar.core.runtime.IdleThreads;
 import io.lodestar.core.schema.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
@@ -152,6 +153,7 @@ public final class ChunkReader {
   }
 
   private ByteReader decompress(PageHeader header, int bodyOffset, ByteWriter output) {
+    IdleThreads.yieldIfDue();
     int length = header.getUncompressed_page_size();
     output.clear();
     output.reserve(length + ColumnVector.PADDING);

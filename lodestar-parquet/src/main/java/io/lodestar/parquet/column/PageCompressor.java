@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.runtime.IdleThreads;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.zip.CRC32;
@@ -45,7 +46,9 @@ public final class PageCompressor implements AutoCloseable {
 
   /** Completes {@code header}, appends it and the body, and returns their uncompressed length. */
   int writePage(PageHeader header, ByteWriter pageBody, ByteWriter output) throws IOException {
+    IdleThreads.yieldIfDue();
     ByteWriter stored = compress(pageBody);
+    IdleThreads.yieldIfDue();
     int length = stored.getLength();
     checksum.reset();
     checksum.update(stored.getArray(), 0, length);

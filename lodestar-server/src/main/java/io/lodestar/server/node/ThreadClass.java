@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import io.lodestar.core.runtime.IdleThreads;
 import io.lodestar.storage.disk.SystemCalls;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -71,6 +72,9 @@ enum ThreadClass {
 
   void assignToCurrentThread() {
     assignToThread(0);
+    if (this == IDLE) {
+      IdleThreads.registerCurrentThread();
+    }
   }
 
   void assignToThreads(String namePrefix) {

@@ -6,6 +6,7 @@ import static io.lodestar.storage.index.runs.PagedBlockIndex.TRAILER_LENGTH;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.runtime.IdleThreads;
 import io.lodestar.storage.index.engine.RowLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -176,6 +177,7 @@ final class BlockWriter {
     output.endSection();
     blockKeys.add(lastSortKey);
     beginBlock();
+    IdleThreads.yieldIfDue();
   }
 
   private void endPage() {
