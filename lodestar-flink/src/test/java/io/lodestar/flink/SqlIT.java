@@ -175,6 +175,24 @@ class SqlIT {
   }
 
   @Test
+  void metadataTellsAnExpiryFromADelete() throws Exception {
+    streaming.executeSql(
+        "CREATE TABLE holds (id INT PRIMARY KEY NOT ENFORCED) DISTRIBUTED INTO 1 BUCKETS WITH ('ttl' = '1h')");
+    streaming.executeSql("ALTER TABLE holds SET ('ttl' = '2h')");
+    Table table = cluster.client.openTable("holds");
+    assertThat(table.getInfo().options()).containsEntry("ttl", "2h");
+    table.upsertRow(Row.of("id", 1));
+    table.deleteRow(Row.of("id", 1));
+    table.upsertRow(Row.of("id", 2));
+    cluster.client.getAdmin().setTableOptionsAndExpireHistory("holds", Map.of("ttl", "1s"));
+    streaming.executeSql(
+        "CREATE TEMPORARY TABLE h (expired BOOLEAN METADATA VIRTUAL) WITH ('table' = 'holds', 'scan.startup.mode' = 'earliest') LIKE holds");
+
+    assertThat(collectRows(streaming, "SELECT * FROM h", 4))
+        .containsExactly("+I[1, false]", "-D[1, false]", "+I[2, false]", "-D[2, true]");
+  }
+
+  @Test
   void partialSinkKeepsOtherColumnsOnUpdateAndDelete() throws Exception {
     Table prices = cluster.createTable("prices", "id INT, price BIGINT", "id");
     Table products = cluster.createTable("products", "id INT, name STRING, price BIGINT", "id");

@@ -95,7 +95,8 @@ class TableChangeBenchmark {
     measureAction("idle", () -> sleepSeconds(10));
     measureAction("widen", () -> admin.widenColumn("items", "count", DataType.BIGINT));
     measureAction("rename", () -> admin.renameTable("items", "stock"));
-    measureAction("ttl", () -> admin.setTableOptionsAndExpireHistory("stock", Map.of("ttl", "15m")));
+    measureAction(
+        "ttl", () -> admin.setTableOptionsAndExpireHistory("stock", Map.of("ttl", "15m")));
     measureAction(
         "3 to 2 replicas",
         () -> {
@@ -103,10 +104,17 @@ class TableChangeBenchmark {
           Polling.waitUntil(
               "the replicas are removed",
               Duration.ofMinutes(10),
-              () -> admin.getClusterStatus().nodes().stream().mapToInt(node -> node.replicaCount()).sum() <= 8000);
+              () ->
+                  admin.getClusterStatus().nodes().stream()
+                          .mapToInt(node -> node.replicaCount())
+                          .sum()
+                      <= 8000);
         });
     measureAction("idle", () -> sleepSeconds(10));
-    admin.getClusterStatus().nodes().forEach(node -> System.out.println("replicas: " + node.replicaCount()));
+    admin
+        .getClusterStatus()
+        .nodes()
+        .forEach(node -> System.out.println("replicas: " + node.replicaCount()));
   }
 
   private void startCluster() {
@@ -127,7 +135,8 @@ class TableChangeBenchmark {
   }
 
   private static Write createWrite(long id) {
-    return Write.upsert(Row.of("id", id).withValue("count", 1).withValue("note", "reservation " + id));
+    return Write.upsert(
+        Row.of("id", id).withValue("count", 1).withValue("note", "reservation " + id));
   }
 
   private static void insertRows(Table table) {
@@ -179,7 +188,9 @@ class TableChangeBenchmark {
 
   private long sumCpuMillis() {
     return cluster.getNodes().stream()
-        .flatMap(node -> node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
+        .flatMap(
+            node ->
+                node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
         .mapToLong(Duration::toMillis)
         .sum();
   }

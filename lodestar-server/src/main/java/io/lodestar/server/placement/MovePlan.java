@@ -120,8 +120,12 @@ final class MovePlan {
 
   /** Returns whether each of {@code nodeIds} can take part in one more move. */
   boolean hasMoveCapacity(List<Integer> nodeIds) {
+    return hasMoveCapacity(nodeIds, input.maxMovesPerNode());
+  }
+
+  boolean hasMoveCapacity(List<Integer> nodeIds, int maxMovesPerNode) {
     for (int nodeId : nodeIds) {
-      if (moveCounts.get(nodeId) >= input.maxMovesPerNode()) {
+      if (moveCounts.get(nodeId) >= maxMovesPerNode) {
         return false;
       }
     }

@@ -9,6 +9,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.placement.DiskSpace.Headroom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,9 @@ public final class MovePlanner {
    * A node copies this much in about a quarter of an hour. Shorter queues would cost more peers.
    */
   private static final long COPY_QUEUE_STEP_BYTES = 512L << 30;
+
+  /** A removal copies nothing, so far more of them than of other moves can run at once. */
+  private static final int MAX_REMOVALS_PER_NODE = 48;
 
   private final ClusterMetadata metadata;
   private final PlanningInput input;
@@ -95,6 +99,12 @@ public final class MovePlanner {
     if (placement.phase() == BucketPlacement.Phase.NEW || !plan.hasLeader(groupId)) {
       return;
     }
+    if (groupId != GroupIds.CONTROLLER
+        && placement.replicas().size() > replicaCount
+        && plan.isSettled(groupId)) {
+      removeSurplusReplicas(groupId, placement.replicas(), replicaCount);
+      return;
+    }
     List<Integer> replicas =
         placement.replicas().stream()
             .filter(nodeId -> !needsReplacement(nodeId))
@@ -135,6 +145,24 @@ public final class MovePlanner {
     if (!replicas.isEmpty() && !Set.copyOf(replicas).equals(Set.copyOf(placement.replicas()))) {
       plan.moveGroup(groupId, replicas);
     }
+  }
+
+  /** Keeps the preferred leader, and spares balancing the copies that an uneven removal needs. */
+  private void removeSurplusReplicas(long groupId, List<Integer> current, int replicaCount) {
+    if (!plan.hasMoveCapacity(current, MAX_REMOVALS_PER_NODE)) {
+      return;
+    }
+    LoadCounts tableReplicas = plan.getTableReplicas(GroupIds.getTableId(groupId));
+    List<Integer> replicas = new ArrayList<>(current);
+    while (replicas.size() > replicaCount) {
+      replicas.remove(
+          Collections.max(
+              replicas.subList(1, replicas.size()),
+              Comparator.<Integer>comparingInt(
+                      nodeId -> Racks.countConflicts(metadata, metadata.getNode(nodeId), replicas))
+                  .thenComparingInt(tableReplicas::getNodeCount)));
+    }
+    plan.moveGroup(groupId, replicas);
   }
 
   /**
