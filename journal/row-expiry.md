@@ -25,3 +25,26 @@ Only tables with a TTL take samples. For all tables, 1% precision over 18 months
 - **Each bucket paces itself.** A fixed rate per node is either below the write rate, and falls behind for good, or lets 60 nodes delete millions of rows a second at once. The rate at which a range was written is one that the cluster has sustained.
   It is the rate of the oldest pending sample: later samples count the expiry's own deletes, and their maximum would grow exponentially during a long backlog.
 - **A new epoch restarts the cursor,** since a snapshot's modules can be ahead of a log whose end was lost.
+
+## Measurement
+
+`TableChangeBenchmark` sets a first TTL on 3,000,000 rows in 48 buckets, counts the expiries in a live stream, and scans the table. Another table takes 2,000 writes a second.
+Three nodes and the client shared six cores with other work, at a load average of 40 to 170, so these single runs show an order of magnitude.
+
+| Keys from | `ttl-rate` | Rows a second | Other writes' p99: before; during; after |
+|---|---|---|---|
+| The hot log | Default | 133,000 | 23; 86; 18 ms |
+| History (`wal.retained-size=0`) | Default | 130,000 | 13; 41; 84 ms |
+| The hot log | 5,000,000 | 317,000 | 24; 149; 17 ms |
+
+Above the idle level, the three replicas together took 6 to 8 µs of CPU time for each row, tiering and the stream included. Expiry was not measured beside the main job.
+
+## What failed
+
+- The first version went on deleting into a full WAL, whose limit only the clients' requests checked. `TtlResourceScenarioTest` showed it.
+- Of 120 seeds of `TtlSimulationTest`, one failed, in the test's own audit call: it made a single attempt on a connection from before a power loss.
+
+## What remains
+
+- A table's samples take up to 16 KB in each replica, and its steps up to about 25 MB in each shard. Neither is part of the memory budget.
+- A backlog's rate is divided evenly among the buckets, so a much larger bucket finishes last.

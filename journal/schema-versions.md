@@ -39,6 +39,16 @@ One run on a busy machine: 4,000 buckets, 100,000 rows, three nodes and the clie
 | 3 to 2 replicas, which removed about 18 replicas a second | 0.10 s | 407 ms, later 944 ms |
 | 1 to 3 replicas, in a second run | 0.05 s | 616 ms |
 
+A reduction copies nothing, so it got a limit of its own, and now removes each bucket's replica from its fullest node. `TableChangeBenchmark` ran once for each limit, with 4,000 buckets and 2,000 writes a second on six shared cores of a busy machine. No write failed.
+
+| Removals in progress per node | 3 to 2 replicas | Write p50; p99; highest |
+|---|---|---|
+| As for copies (above) | About 220 s | |
+| 48 (chosen) | 35 s | 67; 637; 960 ms |
+| 128 | 20 s | 107; 1,279; 1,807 ms |
+
+In those runs a widening took 0.6 and 0.95 s, a renaming of the table, which every bucket now logs, 0.3 s, and a TTL 0.4 s.
+
 ## What fits later
 
 A new type is one `TypeCodec` and one cell; a nested type is a sized cell. Merges and compactions can set the cells of a dropped column to null, because no reader or audit depends on them.

@@ -136,7 +136,7 @@ final class BucketLeader implements Proposer.RequestBatchListener {
 
   RowExpirer openRowExpirer() {
     if (expirer == null) {
-      expirer = new RowExpirer(this, context.loop(), state, entry, proposer, loader);
+      expirer = new RowExpirer(this, context, state, entry, proposer, loader);
     }
     return expirer;
   }

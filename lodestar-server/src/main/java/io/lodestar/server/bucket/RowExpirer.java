@@ -7,6 +7,7 @@ import io.lodestar.server.bucket.evaluation.Evaluator;
 import io.lodestar.server.bucket.log.EntryBuilder;
 import io.lodestar.server.bucket.ttl.AgeLog;
 import io.lodestar.server.bucket.ttl.ExpiryCandidates;
+import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,7 @@ public final class RowExpirer {
 
   private final BucketLeader leader;
   private final EventLoop loop;
+  private final Wal wal;
   private final AgeLog ages;
   private final EntryBuilder entry;
   private final Proposer proposer;
@@ -67,13 +69,14 @@ public final class RowExpirer {
 
   RowExpirer(
       BucketLeader leader,
-      EventLoop loop,
+      BucketContext context,
       LogState state,
       EntryBuilder entry,
       Proposer proposer,
       RowLoader loader) {
     this.leader = leader;
-    this.loop = loop;
+    loop = context.loop();
+    wal = context.wal();
     this.entry = entry;
     this.proposer = proposer;
     this.loader = loader;
@@ -133,8 +136,8 @@ public final class RowExpirer {
     Step current = step;
     if (current == null) {
       return false;
-    } else if (current.endOffset > findExpiredEndOffset()) {
-      // The TTL was raised after the candidates were read.
+    } else if (wal.isFull() || current.endOffset > findExpiredEndOffset()) {
+      // The WAL has filled, or the TTL was raised, since the candidates were read.
       endStep(current);
       return false;
     }

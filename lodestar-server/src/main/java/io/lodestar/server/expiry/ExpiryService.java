@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +60,7 @@ public final class ExpiryService {
       return;
     }
     for (Bucket bucket : shard.getBuckets()) {
-      RowExpirer expirer = bucket.findRowExpirer();
+      RowExpirer expirer = findExpirer(bucket);
       if (expirer != null) {
         expirer.logAge();
         DueRange range = expirer.findDueRange();
@@ -83,7 +84,7 @@ public final class ExpiryService {
   }
 
   private void enqueueStep(Bucket bucket, RowExpirer expirer) {
-    DueRange range = expirer.equals(bucket.findRowExpirer()) ? expirer.findDueRange() : null;
+    DueRange range = expirer.equals(findExpirer(bucket)) ? expirer.findDueRange() : null;
     if (range == null) {
       activeExpirers.remove(expirer);
       return;
@@ -111,7 +112,7 @@ public final class ExpiryService {
   /** Gives the least time from this step's start to that of the next. */
   private CompletableFuture<Long> runStep(
       Bucket bucket, RowExpirer expirer, DueRange range, double rate) {
-    if (!expirer.equals(bucket.findRowExpirer())) {
+    if (!expirer.equals(findExpirer(bucket))) {
       return completedFuture(0L);
     }
     return new CandidateReader(
@@ -132,6 +133,12 @@ public final class ExpiryService {
                               ? POLL_INTERVAL_NANOS
                               : getPauseNanos(candidates.keys().size(), rate);
                         }));
+  }
+
+  /** Deletes need space in the WAL, like any write. */
+  private @Nullable RowExpirer findExpirer(Bucket bucket) {
+    RowExpirer expirer = bucket.findRowExpirer();
+    return expirer == null || shard.refusesWrites() ? null : expirer;
   }
 
   /** Returns the keys per second that a bucket may examine. */

@@ -110,7 +110,8 @@ final class SchemaScenario {
 
   /** Compares every replica's index, the stream and history. */
   void assertAuditPasses(TableInfo info) {
-    ClientContext context = getContext(client);
+    // A single attempt fails on an idle connection whose node has lost power since its last use.
+    ClientContext context = getContext(startClient());
     for (int bucket = 0; bucket < info.bucketCount(); bucket++) {
       long groupId = info.getGroupId(bucket);
       AuditRpcs.BucketReport report = null;
