@@ -48,6 +48,9 @@ The first response let the checker accept that, which was no fix.
 | Each connection remembers its last term | It fails when the consumer moves to another gateway, and a group's coordinator never has it. |
 | Each gateway records the terms that it sees, and its peers copy them with their probes | Chosen. After a loss it compares them with the leader's, by bisection if a term was cut. A group's stored terms count too. |
 
+The first version kept a bucket's last eight terms, and the promise check's follower was stopped once more, 33 s after the loss. A second run passed, but its log showed the old epoch's ranges disappearing:
+replays saw the earlier terms again in the new epoch, and evicted them. The limit now applies to each of four epochs. That cause is inferred, since the failed run did not log its ranges; `ObservedTermsTest` has the case.
+
 This takes an epoch to have one log. If older disks have forked it unnoticed, only forks that a running gateway knows are detected.
 The gap that remains is a gateway that dies within one probe interval of the bucket's last delivery, before any other has asked the leader. Its consumers are then stopped, never misled.
 

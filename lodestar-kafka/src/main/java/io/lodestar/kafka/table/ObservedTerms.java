@@ -16,7 +16,11 @@ import java.util.UUID;
  */
 public final class ObservedTerms {
   private static final int MAX_BUCKET_COUNT = 32 << 10;
+
+  /** The limit applies to each epoch, since a replay sees all earlier terms again in a new one. */
   private static final int MAX_RANGE_COUNT = 8;
+
+  private static final int MAX_EPOCH_COUNT = 4;
   private static final Comparator<Range> AGE_ORDER =
       Comparator.comparingInt(Range::epoch)
           .thenComparingLong(Range::lastOffset)
@@ -101,8 +105,8 @@ public final class ObservedTerms {
     }
     ranges.add(new Range(added.epoch(), added.term(), firstOffset, lastOffset));
     ranges.sort(AGE_ORDER);
-    if (ranges.size() > MAX_RANGE_COUNT) {
-      ranges.removeFirst();
+    if (ranges.size() > oldRanges.size()) {
+      evictRanges(ranges, added.epoch());
     }
     // An unchanged entry keeps its version, or peers would send it back and forth forever.
     if (!ranges.equals(oldRanges)) {
@@ -110,6 +114,17 @@ public final class ObservedTerms {
       if (entries.size() > MAX_BUCKET_COUNT) {
         entries.pollFirstEntry();
       }
+    }
+  }
+
+  private static void evictRanges(List<Range> ranges, int grownEpoch) {
+    List<Range> epochRanges = ranges.stream().filter(range -> range.epoch() == grownEpoch).toList();
+    if (epochRanges.size() > MAX_RANGE_COUNT) {
+      ranges.remove(epochRanges.getFirst());
+    }
+    if (ranges.stream().mapToInt(Range::epoch).distinct().count() > MAX_EPOCH_COUNT) {
+      int oldestEpoch = ranges.getFirst().epoch();
+      ranges.removeIf(range -> range.epoch() == oldestEpoch);
     }
   }
 

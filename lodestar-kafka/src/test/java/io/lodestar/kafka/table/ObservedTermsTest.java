@@ -84,6 +84,16 @@ class ObservedTermsTest {
         .containsExactly(22, 23, 24, 25, 26, 27, 28, 29);
   }
 
+  @Test
+  void replayInNewEpochEvictsNoTermOfTheOldOne() {
+    recordRange(terms, 7, 100, 200);
+    for (int term = 10; term < 30; term++) {
+      terms.recordTerm(TABLE_UUID, 0, 1, term, term);
+    }
+
+    assertThat(terms.listRanges(TABLE_UUID, 0, 0)).containsExactly(new Range(0, 7, 100, 200));
+  }
+
   private static void recordRange(ObservedTerms target, int term, long first, long last) {
     target.recordTerm(TABLE_UUID, 0, 0, first, term);
     target.recordTerm(TABLE_UUID, 0, 0, last, term);
