@@ -156,7 +156,7 @@ public final class MovePlanner {
     List<Integer> replicas = new ArrayList<>(current);
     while (replicas.size() > replicaCount) {
       replicas.remove(
-          Collections.max(
+          /* element */ Collections.max(
               replicas.subList(1, replicas.size()),
               Comparator.<Integer>comparingInt(
                       nodeId -> Racks.countConflicts(metadata, metadata.getNode(nodeId), replicas))

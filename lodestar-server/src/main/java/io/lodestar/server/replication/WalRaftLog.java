@@ -88,8 +88,8 @@ final class WalRaftLog implements RaftLog {
   }
 
   @Override
-@SuppressWarnings("ReferenceEquality") // An entry that replaced a proposal has another array.
-public @Nullable Entry getCachedEntry(long index) {
+  @SuppressWarnings("ReferenceEquality") // An entry that replaced a proposal has another array.
+  public @Nullable Entry getCachedEntry(long index) {
     byte[] payload = log.getCachedPayload(index);
     for (int i = 0; i < unsentEntries.size(); i++) {
       if (unsentEntries.get(i).payload() == payload) {

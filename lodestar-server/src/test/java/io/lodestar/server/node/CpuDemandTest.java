@@ -21,8 +21,9 @@ class CpuDemandTest {
 
     long startNanos = System.nanoTime();
     long busyNanos = CpuDemand.getTotalNanos();
-assertThat(busyNanos).isGreaterThan(50_000_000);
+    assertThat(busyNanos).isGreaterThan(50_000_000);
     Thread.sleep(100);
-    assertThat(CpuDemand.getTotalNanos() - busyNanos).isLessThan(System.nanoTime() - startNanos - 50_000_000);
+    assertThat(CpuDemand.getTotalNanos() - busyNanos)
+        .isLessThan(System.nanoTime() - startNanos - 50_000_000);
   }
 }
