@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The baseline](baseline.md)
 - [Toward 600,000 writes/s on 12 cores](main-job.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [The CPU time of streams, tiering and flushes](bulk-work.md)
 - [What the fixes after 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [Runs on separate machines](fleet-runs.md)
 - [Records of earlier runs](earlier-runs.md)

@@ -71,6 +71,8 @@ The first step took the shards from 36 to 31 µs and the WAL from 6.7 to 5.0, an
 Without any cost of searching, a write would still take over 45 µs at this rate. Reaching 35 needs fewer wake-ups per request, on the network thread too. Longer rounds would do that, but a write with a read waits for two of them.
 Overlapping the cache misses of a whole batch's searches might save 2 µs, and was not built. The workload's heap has no huge pages, since it sets no `-Xms`.
 
+A later profile on a busy machine, at 10 million keys and 61 µs in all, agreed. The shards took 33 µs, of which `io_submit` was 9.6, `epoll` 3.7, the filters 2.0, and finding, copying and decoding a block 3.5. The network thread took 7.7 and the WAL 5.6. Nothing was changed.
+
 ## Bulk loads
 
 A change carries its old row, so even a new key must be proved absent.
