@@ -1,5 +1,13 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import io.lodestar.core.admin.NodeMetadata;
+
+import io.lodestar.core.admin.ClusterMetadata;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.version.Release;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
@@ -12,7 +20,8 @@ import java.util.Map;
  * Checks that no node of the old release meets a format of the new cluster version. Both simulated
  * releases run the same code, so it assumes that every format has changed: once a node knows that
  * the new version is active, whatever it stores or sends to a peer counts as new, and so does
- * whatever that peer stores or passes on.
+ * whatever that peer stores or passes on. It also checks that the version becomes active only after
+ * every member has stored that it is required.
  */
 public final class VersionChecker implements SimulatedNetwork.FrameFilter {
   public static final Release OLD_RELEASE = Release.CURRENT;
@@ -23,16 +32,20 @@ public final class VersionChecker implements SimulatedNetwork.FrameFilter {
   /** Stands for the new data on a disk, so that copies of the disk have it too. */
   private static final Path MARKER_DIRECTORY = Path.of("/new-formats");
 
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(1);
+  private static final Path VERSION_FILE = Path.of("/data/cluster-version-" + NEW_VERSION);
+ private static final Duration CHECK_INTERVAL = Duration.ofMillis(1);
 
   private final SimulatedCluster cluster;
+ private final int initialNodeCount;
   private final Map<String, SimulatedNode> nodesByHost = new HashMap<>();
-  private long mixedFrameCount;
+  private final Set<Integer> preparedNodeIds = new HashSet<>();
+ private long mixedFrameCount;
   private boolean wasActivated;
 
   /** Starts to check. */
   public VersionChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
+ initialNodeCount = cluster.getNodes().size();
     cluster.getSimulation().getNetwork().setFrameFilter(this);
     checkNodes();
   }
@@ -67,11 +80,17 @@ public final class VersionChecker implements SimulatedNetwork.FrameFilter {
   private void checkNodes() {
     for (SimulatedNode node : cluster.getNodes()) {
       nodesByHost.put(node.getHostName(), node);
+      if (node.isRunning() && node.getDisk().exists(VERSION_FILE)) {
+        preparedNodeIds.add(node.getId());
+      }
+    }
+    for (SimulatedNode node : cluster.getNodes()) {
       if (!node.isRunning()) {
         continue;
       }
       if (isActive(node)) {
-        wasActivated = true;
+        if (!wasActivated) { checkMembersArePrepared(node.findMetadata().orElseThrow()); }
+ wasActivated = true;
         markDisk(node);
       }
       if (isOld(node) && node.findMetadata().isPresent() && hasNewData(node)) {
@@ -79,6 +98,16 @@ public final class VersionChecker implements SimulatedNetwork.FrameFilter {
       }
     }
     cluster.getSimulation().schedule(CHECK_INTERVAL, this::checkNodes);
+  }
+
+  /** A node that joins with the new release gets the version with its first metadata. */
+  private void checkMembersArePrepared(ClusterMetadata metadata) {
+    for (NodeMetadata member : metadata.getMembers()) {
+      int nodeId = member.info().id();
+      if (!preparedNodeIds.contains(nodeId) && nodeId <= initialNodeCount) {
+        fail("the new version is active, but node " + nodeId + " has never stored it");
+      }
+    }
   }
 
   /** Returns whether any node has ever known that the new version is active. */

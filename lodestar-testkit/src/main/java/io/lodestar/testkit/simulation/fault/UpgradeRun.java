@@ -82,6 +82,9 @@ final class UpgradeRun {
     }
     logger.info("Faults: {}", kinds);
     var load = new RandomLoad(simulation, workload, RandomLoad.Shape.DEFAULT);
+    // Faults alone could keep the old nodes down until all are upgraded.
+    switchRelease(listMembers().getFirst(), NEW_RELEASE);
+    cluster.pollUntil("the releases are mixed", () -> checker.getMixedFrameCount() > 0);
     var faults =
         new FaultSchedule(
             cluster, workload, kinds, Duration.ofMillis(RandomRun.pick(random, 800, 2000, 4000)));
@@ -90,6 +93,7 @@ final class UpgradeRun {
     isStopped = true;
     logger.info("The new version was activated during the faults: {}", checker.wasActivated());
     faults.stop();
+    
     Release finalRelease = finalizes ? NEW_RELEASE : OLD_RELEASE;
     cluster.setRelease(finalRelease);
     listMembers().forEach(node -> switchRelease(node, finalRelease));
@@ -190,9 +194,6 @@ final class UpgradeRun {
         throw new AssertionError(
             "%s is at cluster version %d; expected %d".formatted(node, version, expectedVersion));
       }
-    }
-    if (checker.getMixedFrameCount() == 0) {
-      throw new AssertionError("no frame has passed between the two releases");
     }
   }
 

@@ -191,11 +191,13 @@ class UpgradeScenarioTest {
     assertThat(awaitRefusal(node)).contains("cannot be rolled back");
     scenario.network.heal();
 
+    // The peers' entries would then arrive before the node has stored the newest metadata.
+    node.getHost().setIoLatency(Duration.ofMillis(500));
     for (MemoryDisk disk : List.of(new MemoryDisk(), backup)) {
       node.replaceDisk(disk);
       node.start();
-      assertThat(awaitRefusal(node)).contains(OLD_RELEASE + " is too old for this cluster");
-    }
+      assertThat(awaitRefusal(node)).contains(OLD_RELEASE + " is too old for this cluster"); }
+    node.getHost().resetIoLatency();
     startNode(node, NEW_RELEASE);
     scenario.verify();
     assertVersionOnAllNodes(NEW_VERSION);
