@@ -71,6 +71,11 @@ public final class Json {
     return value;
   }
 
+  /** Returns whether a decoding has failed only because of a field that this release lacks. */
+  public static boolean isUnknownField(MalformedDataException failure) {
+    return failure.getCause() instanceof UnrecognizedPropertyException;
+  }
+
   private static String getReason(IOException e) {
     if (e instanceof UnrecognizedPropertyException unknown) {
       return String.format(

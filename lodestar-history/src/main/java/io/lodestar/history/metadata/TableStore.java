@@ -546,12 +546,15 @@ public class TableStore {
     if (version < 0) {
       throw new MalformedDataException(getLocation(name) + " is damaged: it is empty");
     }
-    if (version < 1 || version > FORMAT_VERSION) {
-      throw new MalformedDataException(
-          getLocation(name) + " has format version " + version + "; expected 1.." + FORMAT_VERSION);
-    }
+    T document;
     try (var gzip = new GZIPInputStream(bytes)) {
-      return Json.decode(gzip.readAllBytes(), type);
+      document = Json.decode(gzip.readAllBytes(), type);
+    } catch (MalformedDataException e) {
+      // The checksum has matched. A repair must not take this for damage, and replace the document.
+      throw Json.isUnknownField(e)
+          ? new IllegalStateException(
+              getLocation(name) + " was written by a later release: " + e.getMessage(), e)
+          : e;
     } catch (IOException e) {
       throw new MalformedDataException(
           getLocation(name)
@@ -559,5 +562,10 @@ public class TableStore {
               + (e instanceof EOFException ? "it is truncated" : e.getMessage()),
           e);
     }
+    if (version < 1 || version > FORMAT_VERSION) {
+      throw new MalformedDataException(
+          getLocation(name) + " has format version " + version + "; expected 1.." + FORMAT_VERSION);
+    }
+    return document;
   }
 }

@@ -50,6 +50,8 @@ class RollingUpgradeIT {
       var load =
           CompletableFuture.runAsync(() -> runLoad(table, isStopped), Thread::startVirtualThread);
 
+      assertThat(next.runCommand("table", "list", "--server", cluster.processes.getServers()).out())
+          .contains(TABLE);
       upgradeNodes(cluster, next, 1, 2);
       CliRun listing = cluster.runCommand("node", "list");
       assertThat(listing.getField("release"))

@@ -15,6 +15,7 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.version.Release;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
 import java.io.File;
@@ -98,7 +99,8 @@ class StatusPageIT {
       browser.get("http://" + cluster.processes.getNode(3).getHttpAddress() + "/");
       waitUntil("all buckets are healthy", () -> countElements(".map .bucket.h") == 12);
       assertThat(readText("#summary")).isEqualTo("Healthy: 3 of 3 nodes up");
-      assertThat(readText("#nodes")).contains(RACK);
+      assertThat(readText("#nodes")).contains(RACK, Release.CURRENT.name());
+      assertThat(readText("#upgrade")).contains("has no upgrade to finalize");
 
       waitUntil(
           "the plots show the load",

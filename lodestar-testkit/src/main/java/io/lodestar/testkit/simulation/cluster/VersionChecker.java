@@ -1,20 +1,17 @@
 package io.lodestar.testkit.simulation.cluster;
 
-import io.lodestar.core.admin.NodeMetadata;
-
 import io.lodestar.core.admin.ClusterMetadata;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
+import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.version.Release;
+import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that no node of the old release meets a format of the new cluster version. Both simulated
@@ -33,19 +30,20 @@ public final class VersionChecker implements SimulatedNetwork.FrameFilter {
   private static final Path MARKER_DIRECTORY = Path.of("/new-formats");
 
   private static final Path VERSION_FILE = Path.of("/data/cluster-version-" + NEW_VERSION);
- private static final Duration CHECK_INTERVAL = Duration.ofMillis(1);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(1);
 
   private final SimulatedCluster cluster;
- private final int initialNodeCount;
+  private final int initialNodeCount;
   private final Map<String, SimulatedNode> nodesByHost = new HashMap<>();
+  private final Map<Integer, MemoryDisk> disksByNodeId = new HashMap<>();
   private final Set<Integer> preparedNodeIds = new HashSet<>();
- private long mixedFrameCount;
+  private long mixedFrameCount;
   private boolean wasActivated;
 
   /** Starts to check. */
   public VersionChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
- initialNodeCount = cluster.getNodes().size();
+    initialNodeCount = cluster.getNodes().size();
     cluster.getSimulation().getNetwork().setFrameFilter(this);
     checkNodes();
   }
@@ -80,7 +78,10 @@ public final class VersionChecker implements SimulatedNetwork.FrameFilter {
   private void checkNodes() {
     for (SimulatedNode node : cluster.getNodes()) {
       nodesByHost.put(node.getHostName(), node);
-      if (node.isRunning() && node.getDisk().exists(VERSION_FILE)) {
+      // A node can store the version, and then lose its disk, between two checks.
+      MemoryDisk previousDisk = disksByNodeId.put(node.getId(), node.getDisk());
+      if (node.getDisk().exists(VERSION_FILE)
+          || (previousDisk != null && previousDisk.exists(VERSION_FILE))) {
         preparedNodeIds.add(node.getId());
       }
     }
@@ -89,8 +90,10 @@ public final class VersionChecker implements SimulatedNetwork.FrameFilter {
         continue;
       }
       if (isActive(node)) {
-        if (!wasActivated) { checkMembersArePrepared(node.findMetadata().orElseThrow()); }
- wasActivated = true;
+        if (!wasActivated) {
+          checkMembersArePrepared(node.findMetadata().orElseThrow());
+        }
+        wasActivated = true;
         markDisk(node);
       }
       if (isOld(node) && node.findMetadata().isPresent() && hasNewData(node)) {

@@ -93,7 +93,7 @@ final class UpgradeRun {
     isStopped = true;
     logger.info("The new version was activated during the faults: {}", checker.wasActivated());
     faults.stop();
-    
+
     Release finalRelease = finalizes ? NEW_RELEASE : OLD_RELEASE;
     cluster.setRelease(finalRelease);
     listMembers().forEach(node -> switchRelease(node, finalRelease));

@@ -196,7 +196,8 @@ class UpgradeScenarioTest {
     for (MemoryDisk disk : List.of(new MemoryDisk(), backup)) {
       node.replaceDisk(disk);
       node.start();
-      assertThat(awaitRefusal(node)).contains(OLD_RELEASE + " is too old for this cluster"); }
+      assertThat(awaitRefusal(node)).contains(OLD_RELEASE + " is too old for this cluster");
+    }
     node.getHost().resetIoLatency();
     startNode(node, NEW_RELEASE);
     scenario.verify();
