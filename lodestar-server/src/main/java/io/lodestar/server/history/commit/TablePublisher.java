@@ -437,6 +437,11 @@ public final class TablePublisher {
   private CompletableFuture<?> resume() {
     mayResume = false;
     Marker published = state.getPublished();
+    if (published.sequence() == 0) {
+      // Neither a head nor a marker is stored before the first commit.
+      marked = new Commit(published.head(), Head.createEmpty(table, context.getTimeMicros()));
+      return commitAcceptedFiles();
+    }
     return context
         .runSmallTask(
             () -> {

@@ -97,6 +97,10 @@ public final class MetadataRepairer {
   }
 
   public void poll(Commit commit) {
+    if (commit.head().sequence() == 0) {
+      // This head has no name, and nothing of it is stored. A report waits for the first commit.
+      return;
+    }
     pollMarker(commit.head().sequence());
     long startNanos = context.getLoop().getNanoTime();
     if (!hasReport || busy || backoff.isWaiting() || startNanos - nextRepairNanos < 0) {
@@ -147,7 +151,7 @@ public final class MetadataRepairer {
       // election.
       int phase = publisher.getTable().id() % (tickCount - MARKER_CHECK_TICK_COUNT + 1);
       nextMarkerCheckNanos = nowNanos + (MARKER_CHECK_TICK_COUNT + phase) * tickNanos;
-    } else if (nowNanos - nextMarkerCheckNanos >= 0 && sequence > 0 && !isReadingMarker) {
+    } else if (nowNanos - nextMarkerCheckNanos >= 0 && !isReadingMarker) {
       nextMarkerCheckNanos = nowNanos + tickCount * tickNanos;
       isReadingMarker = true;
       // The store reports a failure that shows damage.
