@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The CPU time of streams, tiering and flushes](bulk-work.md)
 - [What the fixes after 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [Runs on separate machines](fleet-runs.md)
+- [What grows with the cluster](large-clusters.md)
 - [Records of earlier runs](earlier-runs.md)
 - [The load generator's threads and CPU](load-generator.md)
 - [Tracing a request's stages](request-trace.md)

@@ -148,7 +148,7 @@ The other 59 nodes then took 40 s at each rate, on 20 million keys. No request f
   The lookups alone are about 4,200 packets/s each way.
 - **The repair is the worst phase,** also in the first run. It changed 384 groups at once, in a cluster with little idle time. Which resource delays requests and readers then was not traced.
 - Shards handed over their leaders 135 times for a slow disk. In the rehearsal that happened mostly on servers with much steal time, and readers then lagged for up to 2 s.
-- Readers that start with the load, in a cold JVM, fall 20 to 45 s behind during the warm-up. That was not traced either, nor were the slow as-of queries.
+- Readers that start with the load fall 20 to 45 s behind during the warm-up. [The benchmark caused that](large-clusters.md#readers-that-started-16-to-45-s-behind), not their cold JVM. The slow as-of queries were not traced.
 - No generator was lost in these runs, so only `CoordinatorTest` covers the comparison after such a loss.
 
 ## 60 servers of 4 cores, with an index larger than memory
