@@ -80,6 +80,9 @@ class NodeLifecycleIT {
 
       assertRows(table, 1);
       writeRows(table, 2);
+      cluster.processes.killNode(3);
+      cluster.processes.wipeDisk(3);
+      cluster.processes.startNode(3);
       cluster.processes.startBlobStore();
       assertRows(table, 2);
     }

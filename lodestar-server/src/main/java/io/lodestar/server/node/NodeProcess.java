@@ -147,11 +147,13 @@ final class NodeProcess implements NodeListener {
   private static BlobStore openBlobStore(ServerConfig config, FileDeleter deleter)
       throws IOException {
     try {
-      // A member must restart during an outage, and must not mistake an unmounted volume for an
-      // empty store.
-      boolean isNewNode =
-          Files.notExists(config.get(Settings.DATA_DIRECTORY).resolve(NodeStore.IDENTITY_FILE));
-      return HistoryService.openBlobStore(config, /* createsDirectory= */ isNewNode, deleter);
+      // A node of an existing cluster must start during an outage, even with a new disk, and must
+      // not mistake an unmounted volume for an empty store.
+      boolean isNewCluster =
+          config.get(Settings.CLUSTER_ID).isEmpty()
+              && Files.notExists(
+                  config.get(Settings.DATA_DIRECTORY).resolve(NodeStore.IDENTITY_FILE));
+      return HistoryService.openBlobStore(config, /* createsDirectory= */ isNewCluster, deleter);
     } catch (RuntimeException e) {
       String message = "cannot open the blob store (setting 'blob.location'): " + e.getMessage();
       if (e instanceof IllegalArgumentException) {
