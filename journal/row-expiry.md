@@ -43,6 +43,7 @@ Above the idle level, the three replicas together took 6 to 8 µs of CPU time fo
 
 - The first version went on deleting into a full WAL, whose limit only the clients' requests checked. `TtlResourceScenarioTest` showed it.
 - Of 120 seeds of `TtlSimulationTest`, one failed, in the test's own audit call: it made a single attempt on a connection from before a power loss.
+- Without the check of the version, both default seeds of that test fail, and without the check for held rows, three scenarios do. But the scenario of a declared loss passed without the epoch's removal of samples, because its survivor had none for the lost offsets. `AgeLogTest` covers that.
 
 ## What remains
 
