@@ -56,6 +56,10 @@ class TransactionCommandIT {
       CliRun list = cluster.runCommand("transaction", "list").expectExitCode(0);
       assertThat(list.getField("state")).contains("undecided");
       assertThat(cluster.readMetric(survivorId, "lodestar_transactions_pending")).isPositive();
+      Polling.waitUntil(
+          "the metrics count a timeout",
+          Duration.ofMinutes(1),
+          () -> countEvents(cluster, "timeout", nodeId) > 0);
       cluster.processes.startNode(nodeId);
       assertThat(results).allMatch(result -> result.join().isApplied());
       assertThat(table.lookupRow(Row.of("id", 0L)).orElseThrow().row().getValue("generation"))
@@ -97,6 +101,14 @@ class TransactionCommandIT {
               "changes", "stock", "--from=" + plan.getField("review_from").getLast());
       assertThat(changes.expectExitCode(0).getField("offset")).hasSize(ROW_COUNT);
     }
+  }
+
+  private static double countEvents(ClusterFixture cluster, String event, int stoppedNodeId) {
+    String name = "lodestar_transaction_events_total{event=\"" + event + "\"}";
+    return IntStream.rangeClosed(1, 3)
+        .filter(nodeId -> nodeId != stoppedNodeId)
+        .mapToDouble(nodeId -> cluster.readMetric(nodeId, name))
+        .sum();
   }
 
   private static Transaction createIncrements(Table table) {

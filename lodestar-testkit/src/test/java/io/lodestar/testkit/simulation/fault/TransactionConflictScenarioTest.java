@@ -24,6 +24,8 @@ import io.lodestar.server.bucket.transaction.AttemptId;
 import io.lodestar.server.bucket.transaction.Seniority;
 import io.lodestar.server.bucket.transaction.TransactionMessage;
 import io.lodestar.server.bucket.transaction.TransactionMetrics.Event;
+import io.lodestar.server.bucket.transaction.TransactionSummary;
+import io.lodestar.server.transaction.TransactionAdminService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +88,24 @@ class TransactionConflictScenarioTest {
     scenario.deliverMessages();
     assertThat(scenario.await(restock).isApplied()).isTrue();
     assertThat(scenario.await(dependent).isApplied()).isTrue();
+  }
+
+  @Test
+  void metricsShowPendingPartWithItsAgeAndItsConflicts() {
+    scenario.commitUntilDecided(setStock(1, 7));
+    scenario.commit(setStock(1, 8));
+    scenario.runMillis(2000);
+
+    TransactionSummary summary =
+        TransactionAdminService.summarizeShard(
+            scenario.cluster.getNode(2).getNode().getShards().stream()
+                .filter(shard -> shard.findBucket(participant.getInfo().getGroupId(0)) != null)
+                .findAny()
+                .orElseThrow());
+    assertThat(summary.preparedCount()).isEqualTo(1);
+    assertThat(Duration.ofNanos(summary.maxPrepareAgeNanos()))
+        .isBetween(Duration.ofMillis(2000), Duration.ofMillis(2100));
+    assertThat(scenario.countEvents(Event.CONFLICT)).isPositive();
   }
 
   @Test
