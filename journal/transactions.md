@@ -15,7 +15,7 @@ The goals were 10,000 checkouts/s on 12 cores at a p99 of 60 ms, half of that wi
 | What checks a prepare? | The ordinary evaluator, whose changes are rolled back. So overflow, null and size errors have one implementation. | A second, checking evaluator |
 | How are shared reservations checked? | Each guard and type limit becomes a bound on the value before the part. Equal increments count once, so a popular row costs as much as its distinct quantities. | Trying the orders is exponential; a unit test uses that as its reference. |
 | What does a retry do? | It probes the buckets that had conflicts, with a delay by its rank among the row's claims. | The model's 5 to 40 ms and a full attempt: each of 1,000 waiters would log 15 prepares and releases 40 times a second. |
-| How long is an attempt? | 500 ms, doubling | The model's 100 ms never ends on a disk or link that is slower than that. |
+| How long is an attempt? | Until its deadline, unless a bucket is silent | The model's 100 ms never ends on a disk or link that is slower than that. 500 ms, doubling, [collapsed on slow nodes](bugs/slow-nodes-stop-transactions.md). |
 | Where does a plain write wait? | Outside the queue, with the later batches of its own session | At the queue's head, as for a disk read: one lock would stop the bucket. |
 | What does a drop do? | It refuses requests at once, but keeps the index and defers its record until the bucket's transactions have ended. | Closing the index at the mark, as before, loses prepared parts. Removing a coordinator's decision breaks transactions in other tables. |
 | Are recorded cuts logged? | No. Only the numbers are, and a new leader calls the cuts below its last resolution invalid. | Logging offsets would save a client one retry per failover. |
@@ -36,7 +36,23 @@ These runs offered 15,000 checkouts/s to three nodes of one shard, with a millio
 | Also prefetching of the parts' rows, no multiset for a row with one holder, and fewer sweeps of participants | 4,500 | 397 µs | 4.5% |
 
 The last step gained nothing that this machine could show; in the profile, index probes fell from 8.5% to 7.3% with the prefetch. At 2,000 checkouts/s in 200 buckets a checkout took 790 µs, because an entry then holds about one part.
-The profile is flat. Its largest item is cache misses in hash maps, most of them keyed by attempt, at about 20%. The next step would be to replace the releases of completed attempts by a watermark per coordinator, which removes a message and a record from each part.
+
+That limiter still [let an overload collapse](bugs/slow-nodes-stop-transactions.md) once commits took 400 ms. On three nodes of one busy core, with 2,000 checkouts/s offered, the rate fell to 0. It now stays between 785 and 1,132/s (one run each, at different loads of the machine).
+
+## CPU time
+
+The profile is flat, and made of cache misses. At saturation, about half of a shard's time is below a class of transactions. Compressing the WAL takes 9%, sending 5 to 7%, and no other method over 2.5%.
+
+Two changes removed objects. Resolutions and releases name their part by a sequence number, so a replica keeps one object per part instead of two maps keyed by attempt. And a leader decodes a part's increments only once its row has a second user.
+These runs alternated, with 2,500 checkouts/s offered to three nodes of one shard, 50 buckets and no readers. The machine's load was 75 to 150, and the second build had some unrelated commits too.
+
+| | Before | After |
+|---|---|---|
+| Allocated per checkout, kB | 87, 92 | 72, 75 |
+| Shards' CPU per checkout, µs | 584, 726 | 575, 712 |
+
+So allocation fell by 17%, and **the CPU time by nothing that this machine could show.** A watermark per coordinator instead of releases was not built: a pair of buckets shares only four checkouts a second, so a watermark would travel as rarely as the releases that it replaces.
+What remains is five messages and three records per part, each of which meets cold objects.
 
 ## Latency
 
@@ -46,7 +62,13 @@ That run predates the change below. [Benchmark](../docs/benchmark.md) has the wo
 The client waits for three commits in sequence: the prepares, the decision and the resolutions. Each waits for a [round](rounds.md) of up to 8 ms, and two of them for the slowest of 15 buckets.
 The network thread also kept a transaction until the coordinator's next round, like any write, although its first step logs nothing. A frame that begins with a transaction now wakes the shard.
 In simulated time, at 4,000 transactions/s of 16 rows in 60 buckets, that left the p50 at 15 ms and lowered the p99 from 38 to 29 ms, in one run each.
-Logging the list of participants along with the prepares would save the decision's commit, but a new coordinator would then have to ask every participant for the outcome.
+
+The decision's commit could be removed by logging the list of participants along with the prepares. This was designed, and not built:
+
+- A new coordinator would commit if every participant has its prepare, so each abort must be logged before its releases. Conflicts would then hold rows for one more commit.
+- A deposed coordinator could collect a late vote after its successor has found that prepare missing. So the coordinator must confirm its leadership after the last vote, which costs a round trip.
+- After a failover, the rows of all buckets stay held until every participant answers. Today the coordinator alone frees them.
+- It would save an estimated 7 ms of 44, since the decision waits for one bucket and the other two commits for the slowest. Each millisecond off the rounds' interval saves an estimated 2.5.
 
 ## The simulator
 
@@ -70,7 +92,7 @@ A new seniority now drops them. No random seed had failed; the search began with
 
 ### Mutations
 
-Each of the model's 13 mutations was made in the Java code, and run on seeds from 40,000,000 on, on the code just after `36b68687`.
+Each of the model's 13 mutations was made in the Java code, and run on seeds from 40,000,000 on, on the code just after `36b68687`. On `576b8718`, the first eleven failed again within the first 17 seeds, and so did a loss plan without ranges at seed 19.
 
 | Mutation | First failure, as the seed's last digits | Violation |
 |---|---|---|
