@@ -56,7 +56,7 @@ class Layout:
         return roles[0]
 
     def get_sample_seconds(self) -> int:
-        return int(read_profiles()[self.profile].get("sample_seconds", 1))
+        return int(read_profiles().get(self.profile, {}).get("sample_seconds", 1))
 
     def get_listen_host(self) -> str:
         """Each loopback address stands for a machine of its own."""

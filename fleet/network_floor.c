@@ -43,7 +43,7 @@ enum {
   MAX_WAITING_REQUESTS = 4096,
   PEER_COUNT = 6,
   BATCH_SIZE = 20,
-  BIN_COUNT = 5000,
+  BIN_COUNT = 50000,
   BUFFER_BYTES = 1 << 20,
   CONNECT_ATTEMPT_COUNT = 600,
 };
@@ -279,7 +279,9 @@ static void handle_client_frame(int fd, Header header) {
   SecondResult *result = &results[(int)(header.scheduled_time - start_time)];
   double micros = (get_time() - header.scheduled_time) * 1e6;
   result->max_micros = fmax(result->max_micros, micros);
-  result->bins[(int)fmin(BIN_COUNT - 1, micros / 100)] += header.lookup_count;
+  // Above 20 ms, only every tenth bin is used, which keeps the output short.
+  int bin = fmin(BIN_COUNT - 1, micros / 100);
+  result->bins[bin < 200 ? bin : bin / 10 * 10 + 9] += header.lookup_count;
 }
 
 static void send_batch(double scheduled_time, double writes_per_second) {

@@ -45,9 +45,12 @@ class MachineResult:
         self.sample_seconds = layout.get_sample_seconds()
         self.start_time = float(read_text(directory / "start-time.txt.xz") or "nan")
         self.disk_read_rates = list(map(int, read_text(directory / "disk-floor.txt.xz").split()))
+        log = read_text(directory / "main.log.xz")
+        load = re.search(r"warming up for (\d+) s, then measuring for (\d+) s", log)
+        self.load_seconds = (int(load[1]), int(load[2])) if load else None
         self.log = [
             LogLine(datetime.fromisoformat(time).timestamp(), text, int(count or 1))
-            for time, text, count in LOG_PATTERN.findall(read_text(directory / "main.log.xz"))
+            for time, text, count in LOG_PATTERN.findall(log)
         ]
         self.samples: list[dict[str, float]] = []
         for line in re.findall(r"^\{.*\}$", read_text(directory / "samples.log.xz"), re.MULTILINE):

@@ -28,6 +28,8 @@ MACHINE_FIGURES = {
     "cores: idle": ("cpu/idle", 1),
     "cores: waiting for the disk": ("cpu/iowait", 1),
     "cores that shards waited for": ('lodestar_thread_run_queue.*"shards"', 1),
+    "cores that streams waited for": ('lodestar_thread_run_queue.*"streams"', 1),
+    "cores that the WAL waited for": ('lodestar_thread_run_queue.*"wal"', 1),
     "writes/s": ("lodestar_writes_total", 1),
     "disk busy, %": ("disk/.*/busy_ms", 0.1),
     "disk reads/s": ("disk/.*/reads", 1),
@@ -86,14 +88,13 @@ class Summary:
         self.servers = [m for m in self.nodes if m.role == "server"]
         self.spares = [m for m in self.nodes if m.role == "spare"]
         report_file = next(directory.glob(f"**/{profile}/report.json.xz"), None)
-        if report_file is None:
-            raise SystemExit(f"{directory} has no report of the profile {profile}")
-        self.report: dict[str, Any] = json.loads(read_text(report_file))
+        self.report: dict[str, Any] = json.loads(read_text(report_file)) if report_file else {}
+        starts = [(p["name"], p["start_unix_millis"] / 1e3) for p in self.report.get("phases", [])]
         self.phases = [
-            Window(
-                phase["name"], phase["start_unix_millis"] / 1e3, later["start_unix_millis"] / 1e3
+            Window(name, start, end)
+            for (name, start), (_, end) in itertools.pairwise(
+                starts or self.estimate_phase_starts()
             )
-            for phase, later in itertools.pairwise(self.report["phases"])
         ]
         self.run = Window("run", self.phases[0].start, self.phases[-1].end)
         self.measurement = self.find_phase("measurement")
@@ -104,6 +105,22 @@ class Summary:
         loss_times = [m.get_last_answer_time() + m.sample_seconds / 2 for m in self.lost_nodes]
         self.loss_time = min(loss_times, default=self.run.end)
         self.join_time = min((spare.start_time for spare in self.spares), default=self.run.end)
+
+    def estimate_phase_starts(self) -> list[tuple[str, float]]:
+        """An aborted run has no report, but the servers' counters show when its load began."""
+
+        def find_first_time(pattern: str) -> float:
+            samples = (sample for machine in self.servers for sample in machine.samples)
+            return min((s["time"] for s in samples if sum_matching(s, pattern)), default=end)
+
+        end = median(machine.get_last_answer_time() for machine in self.servers)
+        starts = [("table_creation", find_first_time("lodestar_replicas$") - 1)]
+        starts += [("preload", find_first_time("lodestar_writes_total"))]
+        for warmup, duration in (m.load_seconds for m in self.machines if m.load_seconds):
+            start = find_first_time("lodestar_lookups_total")
+            starts += [("warmup", start), ("measurement", start + warmup)]
+            starts += [("rest", start + warmup + duration)]
+        return [(name, start) for name, start in starts if start < end] + [("end", end)]
 
     def find_phase(self, name: str) -> Window:
         missing = Window(name, self.run.end, self.run.end)
@@ -126,7 +143,7 @@ class Summary:
             "slowest_cold_reader_changes_per_second",
             "errors",
         ]
-        rows = [[name, self.report[name]] for name in names]
+        rows = [[name, self.report.get(name, "no report")] for name in names]
         losses = {m.host: self.to_second(m.get_last_answer_time()) for m in self.lost_nodes}
         rows.append(["last answers of lost servers", losses])
         for name in ("index_disk_bytes", "wal_bytes", "disk_free_bytes"):
@@ -152,8 +169,8 @@ class Summary:
                 for f in self.floors
             ),
         )
-        periods = [(f"interval {i + 1}", p) for i, p in enumerate(self.report["intervals"])]
-        periods += [(f"step {step['rate']:,}", step) for step in self.report["steps"]]
+        periods = [(f"interval {i + 1}", p) for i, p in enumerate(self.report.get("intervals", []))]
+        periods += [(f"step {step['rate']:,}", step) for step in self.report.get("steps", [])]
         names = [
             "writes_per_second",
             "write_p50_ms",
@@ -192,8 +209,8 @@ class Summary:
 
     def print_stalls(self) -> None:
         first_second = self.to_second(self.find_phase("warmup").start)
-        requests = self.report["request_stall_ms_by_second"]
-        deliveries = self.report["reader_stall_ms_by_second"]
+        requests = self.report.get("request_stall_ms_by_second", [])
+        deliveries = self.report.get("reader_stall_ms_by_second", [])
         rows = []
         for start in range(0, len(requests), 15):
             seconds = range(start, min(start + 15, len(requests)))
