@@ -20,7 +20,6 @@ import java.util.function.BiConsumer;
 final class ClientGroup {
   private static final int BULK_BATCH_SIZE = 1000;
   private static final int BULK_ROWS_IN_FLIGHT = 120_000;
-  private static final int BULK_ROWS_PER_NODE = 500;
   private static final int BULK_BYTES_IN_FLIGHT = 64 << 20;
 
   private final RunContext context;
@@ -75,9 +74,8 @@ final class ClientGroup {
             .max()
             .orElseThrow();
     int rowCount = (int) Math.min(BULK_ROWS_IN_FLIGHT, BULK_BYTES_IN_FLIGHT / rowBytes);
-    int maxRowsPerClient =
-        Math.max(10 * BULK_BATCH_SIZE, BULK_ROWS_PER_NODE * context.workload().cluster().nodes());
-    int maxInFlight = Math.clamp(rowCount / Math.max(1, clients.size()), 1, maxRowsPerClient);
+    // The rows in flight of all clients queue at the slowest node, within one request timeout.
+    int maxInFlight = Math.clamp(rowCount / Math.max(1, clients.size()), 1, 10 * BULK_BATCH_SIZE);
     Load load = new Load(0, 0, true, Math.clamp(maxInFlight / 4, 1, BULK_BATCH_SIZE), maxInFlight);
     runSenders(
         context.workload(),
