@@ -59,3 +59,20 @@ A tester (a model) that wrote none of these changes compared each deleted case w
 | `MonotonicityTest` | Every filter on the metadata of updates is refused | `UnsafeOptionsIT.queryThatDependsOnMetadataIsRefused` and `boundOnMetadataOrJoinOfMetadataIsRefused` | As strict, for fewer admitted plans |
 | `RecoveryIT` | Savepoints from before 0.3.0, and unions without aligned checkpoints, are refused | The same test asserts each refusal, and resumes savepoints of 0.3.0 | Cases that resumed now assert a refusal. The case with an added column accepts the sink's refusal as well as the source's; it still resumes with the earlier columns and checks the result. |
 | `SourceIT` | The option `scan.watermark-pushdown` is gone | The three cases with idle subtasks pass, and one of them was an expected failure | **One case is weaker.** A drain beside an idle subtask still undercounts the last window. The expected failure became a [documented limit](../docs/flink.md), which `EngineBehaviorIT` shows with Flink's own source. |
+
+## Changed fault tests, and their independent review
+
+The same tester read each change that a developer reported.
+
+| Change | Verdict |
+|---|---|
+| `ClientConnectionTest`, `MemoryBudgetIT`, `UnsafeOptionsIT`, and the promise check's Kafka consumers | Stricter than before. Each of the seven cases of `SharedConnectionTest` has a successor. On real processes, every Kafka follower that had read lost changes was stopped, and no other. |
+| `ViewRefreshTest` was deleted | Its class is gone, since Spark binds a view for each query. `EngineResultsIT` checks that behavior unchanged. |
+| The model test restores as of a time with `--ignore-transactions` | The comparison stays exact. The default is checked only for conservation, by `BasketChecks`. |
+| `RunIndexTest` makes twice as many updates before it checks the deletion of runs | Its workload changed, because a precondition on the flushed bytes no longer held. Limits, seeds and crashes are the same. |
+| `OpenBugScenarioTest.gatewayServesEveryBucketWhileOneLinkIsCut` builds a relaying client | Stricter: it was an expected failure, and now also writes and heals. It builds the client itself, so it would pass if the HTTP service stopped doing so. |
+| `LossPlanChecker` no longer checks the end of a range | Weaker, together with the plan, which states no end any longer. Every remaining change must still be in a range. |
+| `ShardCycleTest` replaced `SliceSchedulerTest` | Its five cases on requests and slices have successors, and steps now alternate within a slice. **The cases of deferred work have none:** no unit test shows that it yields until its deadline. |
+| `UpgradeRun` waits for a frame between the releases, instead of asserting one at its end | As strict; every run now has mixed releases. It shifted all schedules, so the failed seed no longer repeats. |
+| `VersionChecker` also reads the disks of stopped nodes | The rule is the same. It had missed a node that was killed between two samples. |
+| The benchmark's live readers start at the end of the preload | As strict for every later change, and the verifier still reads the preload. |

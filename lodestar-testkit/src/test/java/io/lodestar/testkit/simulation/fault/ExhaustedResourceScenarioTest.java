@@ -4,6 +4,7 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
@@ -98,22 +99,18 @@ class ExhaustedResourceScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void historyAdvancesWithoutSpareCpu(boolean restartsFirst) {
-    var scenario = new Scenario(1, 3, Map.of("tiering.interval", "30s"));
-    scenario.stopLoad();
-    scenario.runMillis(40_000);
-    scenario.cluster.getNodes().forEach(node -> node.getHost().setIoLatency(Duration.ofSeconds(1)));
-    scenario.measureWrite();
-    if (restartsFirst) {
-      scenario.cluster.getNodes().forEach(SimulatedNode::kill);
-      scenario.cluster.getNodes().forEach(SimulatedNode::start);
-      scenario.awaitLeader();
-    }
-    long endOffset = streamReplicas(scenario).mapToLong(Bucket::getEndOffset).max().orElseThrow();
-    stallControllerLeader(scenario, 75);
+    checkHistoryAdvances(1, Duration.ofSeconds(1), restartsFirst);
+  }
 
-    assertThat(streamReplicas(scenario))
-        .as("replicas with the write tiered after five minutes")
-        .anyMatch(bucket -> bucket.getChangelog().getTieredOffset() >= endOffset);
+  /** About half of the seeds fail, so no change of the schedules makes all 20 pass. */
+  @Test
+  @ExpectedFailure(
+      bug = "stalling-controller-exceeds-history-lag",
+      symptom = "replicas with the write tiered after five minutes")
+  void historyAdvancesAfterRestartWithSlowerTasks() {
+    for (int seed = 1; seed <= 20; seed++) {
+      checkHistoryAdvances(seed, Duration.ofMillis(1400), /* restartsFirst= */ true);
+    }
   }
 
   @Test
@@ -140,6 +137,25 @@ class ExhaustedResourceScenarioTest {
         .filteredOn(node -> !node.equals(leader))
         .extracting(node -> node.findReplica(GroupIds.CONTROLLER).orElseThrow())
         .anyMatch(replica -> replica.getLeaderId() == replica.getNodeId());
+  }
+
+  private static void checkHistoryAdvances(int seed, Duration taskDuration, boolean restartsFirst) {
+    var scenario = new Scenario(seed, 3, Map.of("tiering.interval", "30s"));
+    scenario.stopLoad();
+    scenario.runMillis(40_000);
+    scenario.cluster.getNodes().forEach(node -> node.getHost().setIoLatency(taskDuration));
+    scenario.measureWrite();
+    if (restartsFirst) {
+      scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+      scenario.cluster.getNodes().forEach(SimulatedNode::start);
+      scenario.awaitLeader();
+    }
+    long endOffset = streamReplicas(scenario).mapToLong(Bucket::getEndOffset).max().orElseThrow();
+    stallControllerLeader(scenario, 75);
+
+    assertThat(streamReplicas(scenario))
+        .as("replicas with the write tiered after five minutes")
+        .anyMatch(bucket -> bucket.getChangelog().getTieredOffset() >= endOffset);
   }
 
   private static void stallControllerLeader(Scenario scenario, int stallCount) {
