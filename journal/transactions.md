@@ -82,6 +82,8 @@ After such a loss only at-most-once, the guards and liveness are checked.
 | 6,000 | `36b68687` | 1 | A lookup's credit leaked on the network thread, outside this code |
 | 20,000 | `3b2d5896` | 5 | Four had the same leak, and one the bug below |
 | 3,000 | `271de6ac`, with all of the fixes | 0 | |
+| 2,000 | `576b8718` | 4 | The [loss plan's ranges](declared-loss.md#finished-transactions-that-lose-a-part) ended too early. Three were traced. |
+| 20,000 | `28bd3e02`, with published cuts | 0 | |
 
 **An operator's commit applied a part twice** (seed 40116342). The runbook said to commit a transaction in doubt if any bucket had applied its part. But a delayed copy of a prepare can arrive after its own bucket's release, while
 another bucket still has its offset. A coordinator is safe from that, since its commit names the prepare's log index; the operator had lost those with the decision. A commit now carries a digest of all indexes. With it the command proves the outcome
@@ -92,7 +94,7 @@ A new seniority now drops them. No random seed had failed; the search began with
 
 ### Mutations
 
-Each of the model's 13 mutations was made in the Java code, and run on seeds from 40,000,000 on, on the code just after `36b68687`. On `576b8718`, the first eleven failed again within the first 17 seeds, and so did a loss plan without ranges at seed 19.
+Each of the model's 13 mutations was made in the Java code, and run on seeds from 40,000,000 on, on the code just after `36b68687`. On `576b8718`, the first eleven failed again within the first 17 seeds, and so did a loss plan without ranges at seed 19. The last two failed their scenarios again.
 
 | Mutation | First failure, as the seed's last digits | Violation |
 |---|---|---|
