@@ -57,6 +57,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Peers judge a slow machine](slow-machines.md)
 - [Single cut links](cut-links.md)
 - [No single wall clock is trusted](clocks.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Writes
 
