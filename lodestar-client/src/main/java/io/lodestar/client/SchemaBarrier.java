@@ -42,7 +42,7 @@ final class SchemaBarrier {
             (results, failure) -> {
               if (failure != null) {
                 throw new OutcomeUnknownException(
-                    "table '%s' was altered, but a bucket may still use the earlier names or TTL until its node learns of that: %s"
+                    "table '%s' was altered, but a bucket may still accept writes with the earlier names, or use the earlier TTL, until its node learns of that: %s"
                         .formatted(
                             altered.name(), FutureFailures.unwrapFailure(failure).getMessage()),
                     failure);

@@ -300,8 +300,8 @@ class ControllerTest {
     assertThatThrownBy(
             () ->
                 admin.await(
-                    api.createTableAsync(createSpec("orders", 1).withOptions(Map.of("ttl", "1d")))))
-        .hasMessageContaining("unknown table option 'ttl'");
+                    api.createTableAsync(createSpec("orders", 1).withOptions(Map.of("age", "1d")))))
+        .hasMessageContaining("unknown table option 'age'");
     assertThatThrownBy(() -> admin.await(api.dropTableAsync("orders")))
         .hasMessageContaining("table 'orders' does not exist");
     assertThatThrownBy(() -> admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(2, false)))
