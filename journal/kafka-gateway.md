@@ -128,3 +128,8 @@ The delay has another cause. Every batch survives in the cache, so G1 copies 86 
 | 3 | A stored offset has its epoch, and an empty group its protocol type | Kept |
 | 4 | Requests to a group that does not exist, or with two faults, get another error or no error per member | Kept; members rejoin after either |
 | 1 | A fetch with a future leader epoch is served | Kept; the connection's own epoch is verified |
+
+## PostgreSQL through Debezium
+
+`examples/debezium` ran once against PostgreSQL 15 and one node. After the snapshot of 20,000 rows, after updates, deletes, inserts and a changed primary key, and after a `kill -9` of the example with
+further changes before and after it, every column of every row equalled PostgreSQL's. No test repeats this.
