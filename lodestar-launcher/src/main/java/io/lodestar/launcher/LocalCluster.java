@@ -18,6 +18,7 @@ import io.lodestar.server.node.StartupPhase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -215,6 +216,7 @@ public final class LocalCluster {
     }
     Optional<UUID> storedId = listStoredClusterIds().stream().findFirst();
     if (storedId.isEmpty() && nodes.stream().noneMatch(LocalNode::isRunning)) {
+      createBlobDirectory();
       clusterId = UUID.randomUUID();
       needsInit = true;
       writeManifest();
@@ -222,6 +224,22 @@ public final class LocalCluster {
       clusterId = storedId.get();
       needsInit = false;
       writeManifest();
+    }
+  }
+
+  /** A node that has a {@code cluster.id} takes a missing directory for an outage. */
+  private void createBlobDirectory() {
+    String location = spec.settings().get(Settings.BLOB_LOCATION.name());
+    if (location != null && location.contains("://")) {
+      return;
+    }
+    Path path = location == null ? directory.resolve("blob") : Path.of(location);
+    try {
+      if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
+        PrivateFiles.createDirectory(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create the blob directory " + path + ": " + e, e);
     }
   }
 
