@@ -27,6 +27,7 @@ The rule is that a test which is itself wrong is replaced by one as strict. Wher
 | `SharedConnectionTest` | It was deleted with its class | `ClientConnectionTest` covers the same behavior on `ClientConnection`, `ShardChannel` and two real shards. Each of 14 mutations of those classes fails it. |
 | `MemoryBudgetIT` with 1,500 connections | It read pages instead of cached rows, whose buffers no pool counts | It reads both. The cached rows must add less than 3 MB to the node's live heap, which fails if each channel keeps a buffer. |
 | The promise check and Kafka consumers | It accepted a stop at a declared loss that lost nothing | Any stop is a violation again, and [the gateway proves the offsets](kafka-gateway.md#a-declared-loss-that-lost-nothing). `KafkaFaultIT` has the case, which fails without the peers' terms. |
+| The promise check's wait for ready nodes | Not eased, but wrong: all had to be ready in one pass, which its own new tables prevented on a starved machine. Two runs ended there. | Each node must have been ready once since the wait began, as an independent tester (a model) proposed. |
 | The promise check's WAL | Its small segments turned compression off | It sets `wal.compression`. |
 
 The simulator's regression seeds no longer repeated their bugs. Each bug now has [a scripted test](simulator.md#do-the-old-bugs-stay-caught).

@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -94,13 +95,16 @@ final class ClusterOperator {
     }
   }
 
+  /** The load's new tables make a node unready for a moment, so each must be ready only once. */
   void waitUntilReady() {
+    List<LocalNode> unreadyNodes = new ArrayList<>(getMembers());
     Polling.waitUntil(
         "all nodes are ready",
         READY_TIMEOUT,
         () -> {
           restartExitedNodes();
-          return getMembers().stream().allMatch(this::isReady);
+          unreadyNodes.removeIf(this::isReady);
+          return unreadyNodes.isEmpty();
         });
   }
 
