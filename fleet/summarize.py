@@ -76,6 +76,13 @@ def compute_figures(machine: MachineResult, window: Window) -> dict[str, float]:
     return figures
 
 
+def is_reading_streams(machine: MachineResult, window: Window) -> bool:
+    """Reads of history do not count, which run on the clients' I/O threads."""
+    rates = machine.compute_rates(window)
+    byte_rate = max(rate for name, rate in rates.items() if name.endswith("/received_bytes"))
+    return byte_rate > 3e6 and sum_matching(rates, "thread/(lodestar-io|HttpClient)") < 0.02
+
+
 class Summary:
     def __init__(self, directory: Path, profile: str) -> None:
         # A later copy of the same machine's results replaces an earlier one.
@@ -178,6 +185,7 @@ class Summary:
             "lookup_p50_ms",
             "lookup_p99_ms",
             "delivery_p99_ms",
+            "median_reader_p99_ms",
             "history_lag_seconds",
             "failed_request_count",
             "dispatch_lag_p99_ms",
@@ -186,6 +194,9 @@ class Summary:
         ]
         rows = []
         for label, period in periods:
+            period["median_reader_p99_ms"] = median(
+                period.get("delivery_p99_ms_by_reader", {}).values() or [float("nan")]
+            )
             ratios = [
                 period[f"lookup_p{p}_ms"] / mean(f.get_percentile_ms(p) for f in self.floors)
                 for p in (50, 99)
@@ -208,7 +219,6 @@ class Summary:
         )
 
     def print_stalls(self) -> None:
-        first_second = self.to_second(self.find_phase("warmup").start)
         requests = self.report.get("request_stall_ms_by_second", [])
         deliveries = self.report.get("reader_stall_ms_by_second", [])
         rows = []
@@ -217,9 +227,7 @@ class Summary:
             excesses = [deliveries[second] - requests[second] for second in seconds]
             slowest = max(requests[second] for second in seconds)
             late_count = sum(excess > 1000 for excess in excesses)
-            rows.append(
-                [first_second + start, slowest, median(excesses), max(excesses), late_count]
-            )
+            rows.append([start, slowest, median(excesses), max(excesses), late_count])
         header = [
             "15 s from",
             "Slowest request, ms",
@@ -333,6 +341,21 @@ class Summary:
                 periods[machine] = (time - lag, time, sum_matching(rates, '.*cpu.*"tiering"'))
         return periods
 
+    def find_catch_up_periods(self) -> dict[MachineResult, tuple[float, float, float]]:
+        """Returns how long each generator's live readers kept receiving after the load."""
+        window = next((p for p in self.phases if p.start >= self.measurement.end), self.run)
+        periods = {}
+        for machine in (m for m in self.machines if m.role == "generator"):
+            times = [
+                later["time"]
+                for sample, later in itertools.pairwise(machine.get_samples(window))
+                if is_reading_streams(machine, Window("", sample["time"], later["time"]))
+            ]
+            rates = machine.compute_rates(self.measurement)
+            end = max(times, default=window.start)
+            periods[machine] = (window.start, end, rates.get("thread/receiver", 0))
+        return periods
+
     def print_completions(self) -> None:
         creation = Window("creation", self.run.start, self.find_phase("preload").start + 1)
         failover = Window("failover", self.loss_time, self.loss_time + FAILOVER_SECONDS)
@@ -345,6 +368,7 @@ class Summary:
             ("Failover, by samples", "new leaders", self.find_election_periods(failover)),
             ("Repair", "indexes filled", self.find_copy_periods(repair)),
             ("Moves to new servers", "indexes filled", self.find_copy_periods(growth)),
+            ("Readers after the load", "cores for receiving", self.find_catch_up_periods()),
             ("Slowest tiering round", "cores for tiering", self.find_tiering_periods()),
         ]
         header = ["Phase", "Machines", "Start", "Half done after, s", "90%", "Last"]

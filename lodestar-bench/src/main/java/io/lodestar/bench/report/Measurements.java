@@ -150,11 +150,19 @@ public final class Measurements {
 
   /** Returns the percentile of the reader for which it is highest. */
   public double getSlowestDeliveryMillis(double percentile) {
-    return histograms.keySet().stream()
-        .filter(name -> name.startsWith(Metrics.DELIVERY_LATENCY_PREFIX))
-        .mapToDouble(name -> getPercentileMillis(name, percentile))
-        .max()
-        .orElse(0);
+    return getDeliveryMillisByReader(percentile).values().stream().reduce(0.0, Math::max);
+  }
+
+  Map<String, Double> getDeliveryMillisByReader(double percentile) {
+    Map<String, Double> millisByReader = new TreeMap<>();
+    for (String name : histograms.keySet()) {
+      if (name.startsWith(Metrics.DELIVERY_LATENCY_PREFIX)) {
+        millisByReader.put(
+            name.substring(Metrics.DELIVERY_LATENCY_PREFIX.length()),
+            getPercentileMillis(name, percentile));
+      }
+    }
+    return millisByReader;
   }
 
   /** Returns the changes per second of the slowest reader of cold history, or 0 without one. */

@@ -190,6 +190,8 @@ public final class Report {
     object.put("lookup_p999_ms", period.getPercentileMillis(Metrics.LOOKUP_LATENCY, 99.9));
     object.put("delivery_p50_ms", period.getSlowestDeliveryMillis(50));
     object.put("delivery_p99_ms", period.getSlowestDeliveryMillis(99));
+    object.set(
+        "delivery_p99_ms_by_reader", MAPPER.valueToTree(period.getDeliveryMillisByReader(99)));
     object.put("history_lag_seconds", round(period.getHistoryLagSeconds()));
     object.put("failed_request_count", period.getFailureCount());
     object.put("dispatch_lag_p99_ms", period.getPercentileMillis(Metrics.DISPATCH_LAG, 99));

@@ -74,6 +74,7 @@ class CoordinatorTest {
     assertThat(report.path("failed_request_count").asLong()).isZero();
     assertThat(report.path("history_query_count").asLong()).isEqualTo(1);
     assertThat(report.path("delivery_p99_ms").asDouble()).isPositive();
+    assertThat(report.path("delivery_p99_ms_by_reader")).hasSize(3);
     assertThat(report.path("counts").path("condition_failed_writes").asLong()).isPositive();
     assertThat(store.getTableNames()).isEmpty();
   }
