@@ -22,6 +22,7 @@ import io.lodestar.server.placement.MovePlanner;
 import io.lodestar.server.placement.PlanningInput;
 import io.lodestar.server.placement.PlanningInput.IncompleteGroup;
 import io.lodestar.server.placement.RackSpreader;
+import io.lodestar.server.placement.SlowNodeHistory;
 import io.lodestar.server.replication.Replica;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -54,6 +55,7 @@ final class PlacementDriver {
   private final Replica controllerReplica;
   private final DowntimeMeter downtime;
   private final Set<Integer> silentNodes = new HashSet<>();
+  private final SlowNodeHistory slowNodes = new SlowNodeHistory();
   private final SilentNodeUpdater silentNodeUpdater;
   private final UpgradeAdmin upgrades;
   private @Nullable PlannedState plannedState;
@@ -227,6 +229,9 @@ final class PlacementDriver {
       long stallNanos = TimeUnit.MILLISECONDS.toNanos(report.service().diskStallMillis());
       (stallNanos > repairDelayNanos ? failedNodes : liveNodes).add(report.node().id());
       freeBytes.put(report.node().id(), report.diskFreeBytes());
+      if (report.service().conditions().contains(ServiceReport.Condition.SLOW)) {
+        slowNodes.recordSlowNode(report.node().id(), node.controlLoop().getNanoTime());
+      }
     }
     var leaderlessGroups = new LongOpenHashSet();
     var sizeBytes = new Long2LongOpenHashMap();
@@ -253,6 +258,7 @@ final class PlacementDriver {
     return new PlanningInput(
         liveNodes,
         failedNodes,
+        slowNodes.findLastingSlowNodes(node.controlLoop().getNanoTime()),
         freeBytes,
         leaderlessGroups,
         tracker.getLoads(),

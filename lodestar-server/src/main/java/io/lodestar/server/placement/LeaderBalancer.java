@@ -4,20 +4,24 @@ import io.lodestar.core.admin.TableMetadata;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Changes preferred leaders to even out the request rate: of each table per shard, then per node,
- * then in total.
+ * then in total. A slow node has handed its buckets to its few peers, so it is left out, and those
+ * peers pass other buckets on.
  */
 final class LeaderBalancer {
   private final MovePlan plan;
   private final BucketWeights weights;
   private final LoadCounts allLeaders;
+  private final Set<Integer> slowNodes;
 
   LeaderBalancer(MovePlan plan, BucketWeights weights) {
     this.weights = weights;
     this.plan = plan;
+    slowNodes = plan.findSlowNodesWithFewPeers();
     allLeaders = new LoadCounts(plan.getMetadata());
     plan.getMetadata()
         .forEachBucket(
@@ -53,7 +57,8 @@ final class LeaderBalancer {
     int leader =
         Collections.min(
             plan.getReplicas(groupId),
-            Comparator.<Integer>comparingInt(nodeId -> tableLeaders.getShardCount(nodeId, groupId))
+            Comparator.<Integer, Boolean>comparing(slowNodes::contains)
+                .thenComparingInt(nodeId -> tableLeaders.getShardCount(nodeId, groupId))
                 .thenComparingInt(tableLeaders::getNodeCount)
                 .thenComparingInt(allLeaders::getNodeCount));
     tableLeaders.add(leader, groupId, weights.getWeightInTable(groupId));

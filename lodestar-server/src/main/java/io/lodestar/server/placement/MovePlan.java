@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The replica lists that one planning round changes, and the load with those changes applied. */
 final class MovePlan {
@@ -95,6 +97,14 @@ final class MovePlan {
 
   boolean isHealthy(int nodeId) {
     return input.liveNodes().contains(nodeId) && metadata.isNodeInState(nodeId, NodeState.ACTIVE);
+  }
+
+  /** Returns the slow nodes whose own handover does not reach every other node. */
+  Set<Integer> findSlowNodesWithFewPeers() {
+    List<Integer> targetIds = targetNodes.stream().map(NodeInfo::id).toList();
+    return input.slowNodes().stream()
+        .filter(nodeId -> countNewPeers(nodeId, targetIds) > 0)
+        .collect(Collectors.toSet());
   }
 
   boolean hasLeader(long groupId) {

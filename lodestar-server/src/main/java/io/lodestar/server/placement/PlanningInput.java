@@ -11,6 +11,7 @@ import java.util.Set;
  *
  * @param liveNodes nodes whose heartbeats arrive
  * @param failedNodes nodes that have been down for {@code repair.delay}
+ * @param slowNodes live nodes that should lead nothing, because their peers keep finding them slow
  * @param freeBytes the free disk space of each live node
  * @param leaderlessGroups groups that cannot change their members now
  * @param loads by group id; a bucket without one counts as small and idle
@@ -22,6 +23,7 @@ import java.util.Set;
 public record PlanningInput(
     Set<Integer> liveNodes,
     Set<Integer> failedNodes,
+    Set<Integer> slowNodes,
     Map<Integer, Long> freeBytes,
     LongSet leaderlessGroups,
     Map<Long, BucketLoad> loads,
@@ -43,6 +45,7 @@ public record PlanningInput(
     return new PlanningInput(
         liveNodes,
         failedNodes,
+        slowNodes,
         Map.of(),
         leaderlessGroups,
         loads,

@@ -36,6 +36,7 @@ final class PlacementFixture {
 
   private final IntFunction<String> rackOfNode;
   private final Set<Integer> failedNodes = new HashSet<>();
+  private Set<Integer> slowNodes = Set.of();
   private final Map<Long, BucketLoad> loads = new HashMap<>();
   private ClusterMetadata metadata;
 
@@ -83,6 +84,10 @@ final class PlacementFixture {
     failedNodes.add(nodeId);
   }
 
+  void setSlowNodes(Set<Integer> nodeIds) {
+    slowNodes = nodeIds;
+  }
+
   boolean hasFailed(int nodeId) {
     return failedNodes.contains(nodeId);
   }
@@ -118,6 +123,7 @@ final class PlacementFixture {
         new PlanningInput(
             liveNodes,
             failedNodes,
+            slowNodes,
             liveNodes.stream().collect(Collectors.toMap(id -> id, getFreeBytes::apply)),
             LongSet.of(),
             loads,

@@ -126,6 +126,24 @@ class PlacementTest {
   }
 
   @Test
+  void spreadsLeadersOfSlowNodesOverClusterAndReturnsThem() {
+    var cluster = new PlacementFixture(60, id -> "rack" + id % 5);
+    cluster.createTable(4000, 3);
+    Set<Integer> slowNodes = Set.of(1, 2, 7, 13, 26, 32, 45, 46);
+    cluster.setSlowNodes(slowNodes);
+
+    assertThat(cluster.runUntilBalanced()).isZero();
+    assertThat(cluster.listReplicaSets())
+        .allMatch(set -> !slowNodes.contains(set.getFirst()) || slowNodes.containsAll(set));
+    // The other 52 nodes lead 77 buckets on average.
+    assertThat(cluster.summarizeLeaders().getMax()).isLessThanOrEqualTo(85);
+
+    cluster.setSlowNodes(Set.of());
+    assertThat(cluster.runUntilBalanced()).isZero();
+    assertThat(cluster.summarizeLeaders().getMin()).isGreaterThanOrEqualTo(60);
+  }
+
+  @Test
   void limitsConcurrentMovesPerNode() {
     var cluster = new PlacementFixture(4, _ -> "");
     cluster.createTable(400, 3);

@@ -61,6 +61,22 @@ class SlowNodeScenarioTest {
     scenario.verify();
   }
 
+  /** The node's own handover reaches only its six peers, which would each lead two more. */
+  @Test
+  void leadersOfSlowNodeSpreadBeyondItsPeers() {
+    startScenario(13, 13 * 24, /* isLoaded= */ false);
+    SimulatedNode node = scenario.cluster.getNode(13);
+
+    pauseRepeatedly(node, 83, 103);
+    scenario.runMillis(70_000);
+
+    assertThat(countLedBuckets(node)).isZero();
+    assertThat(scenario.cluster.getNodes()).allMatch(other -> countLedBuckets(other) <= 27);
+    isStalling = false;
+    scenario.cluster.pollUntil("the leaders return", () -> countLedBuckets(node) >= 22);
+    scenario.verify();
+  }
+
   @Test
   void nodeWithSlowNetworkIsNamed() {
     startScenario(3, 6, /* isLoaded= */ true);
