@@ -163,3 +163,39 @@ One machine cannot answer these, because they depend on 60 disks, on the tunnel'
 3. Which resource ends the rate steps, with the index on disk and in memory? Nothing above 2M writes/s has held, and the target is 3M.
 
 [The scripts](../docs/operations/fleet-benchmark.md) run the profiles `disk` and `memory`. The heap of `disk` is only 1 GiB, because the preload's time grows with the heap: four times 8 GiB would take a quarter of an hour.
+
+### The hosts
+
+They were far noisier than in any earlier run. The median server lost 0.4 of its 4 cores to steal time, and six to eight lost 1.5 to 2.6. The floor's lookups took 22, 27, 28 and 54 ms at p50 in four measurements, and over 500 ms at p99, where the histogram ended.
+The previous run's floor had 7 to 11 ms, and 64 to 219. So **no latency here is comparable with an earlier one,** and the generator was late in every minute. The disks served 34,000 to 172,000 random reads/s at a depth of 64, with a median of 103,000.
+
+### First attempt on disk: the preload failed
+
+After 130 million rows at 2M rows/s, a write timed out. The preload is a closed loop, and I had just tripled its rows in flight to make it faster. All 1.8 million of them queued at the slowest node, which had inherited the buckets of a slow peer: over 30 s of its work.
+The limit is back at 10,000 rows per client. The disks were 30% busy, and the CPU was the limit: 84 µs per row, with 0.24 cores idle. I had expected 4.5M rows/s.
+
+### In memory, with default settings: the streams starved
+
+1.5M writes/s were carried, but deliveries fell 87 s behind, and 506 requests failed in the last 10 s, during the repair. The run was stopped before its comparison.
+
+On 4 cores, two shards and the network thread each reserve one. Streams, WAL syncs, the compiler and the collector share the fourth, with the tunnel. On the busiest servers the stream threads ran on 0.4 cores and **waited 1.7 to 2.3 s per second for one,** while 0.5 cores were idle.
+After the load, nearly all readers were still catching up, from about seven servers.
+
+### In memory, with `shards.pinned=false`: complete and correct
+
+No request failed, and both comparisons found no violation and left nothing unchecked. [Its tables](where-the-time-goes.md#sixty-machines-release-040) have the rest.
+
+**Wrong guess:** the slowest delivery was again 88 s, so pinning seemed innocent and the send window guilty. But 2 s after the load, only one live reader was still receiving. Its generator had lost 2.7 cores to steal time, and its round trip from three servers was 146 to 303 ms, against a median of 5 to 12.
+The other 35 were current. The report showed only the slowest reader; it now has each one, and the summary names the generator that caught up last.
+
+**A slow node's peers were the tail.** Eight nodes at a time had handed over their buckets, each to its six peers. Those led up to 124 buckets, where an even spread gives 77. Two such peers also inherited from the lost node, and had no idle time during its repair: their writes waited up to 11 s for a round, and 24 s in the pinned run.
+The controller now [plans the leaders without a node that stays slow](large-clusters.md#the-peers-of-a-slow-node). That has not run on a fleet.
+
+Slow nodes also kept regaining buckets and losing them again: ten of them were found slow three to eight times in seven minutes, or handed over for a slow disk.
+
+### The answers
+
+1. See the second attempt on disk, below.
+2. A server sent 14,000 packets/s instead of 16,600; the target is 12,500. A write cost 56 µs instead of 52, of which the compiler still took 4; the target is 32. Lookups took 0.6 times the floor at p50, but the floor does not avoid slow hosts as Lodestar does, so that ratio flatters it.
+   Deliveries and the slowest request missed their targets by far.
+3. In memory, 2.25M writes/s held for 30 s for all but two readers' machines. At 3M no request failed, but the last ones ended 6 s late, on the peers of slow nodes. The median server still had 0.8 idle cores, and a write cost 31.5 µs. So the tail ends the steps, not the mean.

@@ -34,6 +34,17 @@ A node of a new table has six peers at any size. But a node that joined later to
 Those clusters have two tables. With one, a single node among 225 had 108 peers, and now has 47. At 4%, the sources need replicas back, which costs up to 70% more copies.
 A node that gives 2.5% of its replicas needs 40 sources, whatever the size. Fewer would need a cascade, in which a few nodes give much and refill from their own peers. That copies everything twice, and was not built.
 
+## The peers of a slow node
+
+A slow node hands its buckets to its six peers, however large the cluster is. On 60 servers with [eight slow hosts](fleet-runs.md#in-memory-with-shardspinnedfalse-complete-and-correct), some peers led 113 to 124 buckets for minutes, and were the slowest machines of the run.
+The balancer did nothing, because it counted the preferred leaders, and those had not changed.
+
+It now leaves out a node that has been slow for 20 s, until 30 s after it was last slow; the fleet's slow nodes mostly relapsed within that time. The peers then pass other buckets on, which copies nothing.
+In `PlacementTest`, with 8 slow nodes among 60, the busiest leads 80 buckets where the mean is 77. In the simulator, with one slow node among 13, it leads 27 for a mean of 26.
+
+- **The first version applied to every cluster.** With one bucket on three nodes, leadership then never returned, since any choice is balanced. A node whose peers are the whole cluster now keeps its preference.
+- **A node that is down is not covered.** Each rolling restart would move leaders all over the cluster. Its peers lead a sixth more until the repair.
+
 ## A reader's frames
 
 A node published every 5 to 40 ms, depending on its subscribers. So a reader of a whole table on 900 nodes would get 22,000 to 180,000 frames a second, while the test network carries about 25,000 packets per machine.

@@ -2,6 +2,57 @@
 
 The job is sustained, so it has no finishing time. Its limit is a rate, and its phases are the stages of a request.
 
+## Sixty machines, release 0.4.0
+
+The profile `memory` of [the fleet scripts](../docs/operations/fleet-benchmark.md), with `shards.pinned=false`: 60 servers and 64 generators of 4 cores, MinIO with fsync on 20 machines, and 60 million keys. The controller's leader was cut off at 45 s, and repaired from 67 s.
+No request failed, and no promise was violated. The hosts were very noisy and the generator late, so the latencies are formally invalid. [The other runs of that hour](fleet-runs.md#the-hosts) include two that failed.
+
+**The limit** for lookups is the same traffic between servers that do no work: 28 ms at p50 before the run, 54 after it, and over 500 ms at p99.
+
+| Period | Writes/s | Write p50; p99, ms | Lookup p50; p99, ms | Slowest reader's p99, s | History lag, s | CPU µs per write |
+|---|---|---|---|---|---|---|
+| Minute 1, with the loss | 1,499,515 | 55; 485 | 24; 358 | 56 | 108 | 56 before the loss |
+| Minute 2, with the repair | 1,501,705 | 65; 5,177 | 27; 342 | 80 | 148 | 59 after it |
+| 30 s at 2.25M | 2,240,264 | 76; 586 | 44; 418 | 17 | | 37 |
+| 30 s at 3M | 2,968,390 | 90; 2,294 | 51; 717 | 26 | | 31.5 |
+
+| Mean ms | Client | Network | Confirmation | Queue | Round | Fsync | Peers | Apply and reply |
+|---|---|---|---|---|---|---|---|---|
+| Typical lookup, minute 1 | 0.4 | 9.6 | 14 | | | | | |
+| Slowest 1% of lookups | 123 | 416 | 39 | 13 | | | | 1 |
+| Typical write, minute 1 | 8.8 | 19 | | 1.8 | 9.5 | 5.0 | 9.2 | 2.1 |
+| Slowest 1% of writes, minute 1 | 118 | 333 | | 170 | 60 | 12 | 26 | 20 |
+| Slowest 1% of writes, minute 2 | 22 | 44 | | 1,765 | 7,234 | 16 | 34 | 142 |
+
+| A server's 4 cores: median; 90%; highest | At 1.5M, before the loss | At 3M |
+|---|---|---|
+| Lodestar | 1.39; 1.58; 1.80 | 1.55; 1.76; 1.89 |
+| With the tunnel and the kernel | 2.50; 2.75; 2.99 | 2.75; 2.94; 3.08 |
+| Stolen | 0.37; 1.89; 2.58 | 0.40; 1.39; 2.25 |
+| Idle | 0.91; 1.23; 1.55 | 0.78; 1.06; 1.39 |
+| Waiting for the disk | 0.05; 0.09; 0.13 | 0.03; 0.04; 0.10 |
+| Thousand writes/s | 27; 33; 42 | 52; 58; 66 |
+| Thousand packets sent per second | 14.0; 15.2; 16.7 | 16.1; 18.1; 19.4 |
+| MB/s sent | 94; 113; 141 | 157; 172; 197 |
+
+| CPU µs per write | Shards | Streams | Network | WAL | Compiler | Tiering | The rest | All |
+|---|---|---|---|---|---|---|---|---|
+| At 1.5M | 21.7 | 8.7 | 7.5 | 6.7 | 4.3 | 2.6 | 4.4 | 55.9 |
+| At 3M | 13.4 | 6.6 | 4.1 | 2.3 | 1.4 | 2.4 | 1.3 | 31.5 |
+
+Twice the load took only 12% more CPU time. So at 1.5M most of the cost is per round and per packet, not per write.
+
+| Phase, in seconds | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| Joining, from the process's start | 13.5 | 17.8 | 21.8 | A slower machine: 1.2 cores were stolen, against 0.1 |
+| Table creation, sampled each second | 3.0 | 3.9 | 4.0 | The same machine, with 1.7 stolen |
+| Failover | | | | Not separable from the handovers of slow nodes. The slowest request then took 2.8 s, as without a fault. |
+| Repair, on 43 machines | 18.7 | 23.6 | 24.6 | More work: 40,500 writes/s against 28,500, as a peer of the lost node and of a slow one |
+| Each server's longest wait for publication | 98 | 117 | 146 | Not traced. Its machine had 0.65 cores stolen, against 0.39. |
+| Readers after the load | Under 2 | Under 2 | 44 | A slower machine: 2.7 cores were stolen, against 0.3 |
+
+**What stands in the way.** It is the tail. The median server has idle time at 3M writes/s. The slowest lookups are the network's. The slowest writes, up to 19 s, waited on the peers of slow nodes, which led up to 124 buckets instead of 77.
+
 ## Sixty machines, release 0.3.0
 
 60 servers and 64 generators of 4 cores, and MinIO on 20 machines, with 60 million keys in memory, for 5 minutes. A server was paused for good at 90 s, and repaired from 150 s. The cluster carried 1.5M writes/s,
