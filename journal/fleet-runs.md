@@ -176,7 +176,7 @@ The limit is back at 10,000 rows per client. The disks were 30% busy, and the CP
 
 ### In memory, with default settings: the streams starved
 
-1.5M writes/s were carried, but deliveries fell 87 s behind, and 506 requests failed in the last 10 s, during the repair. The run was stopped before its comparison.
+1.5M writes/s were carried, but deliveries fell 87 s behind, and over 500 requests failed in the last 10 s, during the repair. The run was stopped before its comparison.
 
 On 4 cores, two shards and the network thread each reserve one. Streams, WAL syncs, the compiler and the collector share the fourth, with the tunnel. On the busiest servers the stream threads ran on 0.4 cores and **waited 1.7 to 2.3 s per second for one,** while 0.5 cores were idle.
 After the load, nearly all readers were still catching up, from about seven servers.
