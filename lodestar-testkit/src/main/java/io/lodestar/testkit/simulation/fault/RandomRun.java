@@ -37,6 +37,17 @@ public final class RandomRun {
       long faultCount,
       long simulatedMillis,
       long fingerprint) {
+    static Summary of(Simulation simulation, ClientHistory history, FaultSchedule faults) {
+      return new Summary(
+          history.countWrites(WriteRecord.Outcome.APPLIED),
+          history.countWrites(WriteRecord.Outcome.UNKNOWN),
+          history.countLookups(),
+          history.countScans(),
+          faults.getFaultCount(),
+          TimeUnit.NANOSECONDS.toMillis(simulation.getNanoTime()),
+          simulation.getFingerprint());
+    }
+
     Summary add(Summary other) {
       return new Summary(
           appliedWriteCount + other.appliedWriteCount,
@@ -243,15 +254,7 @@ public final class RandomRun {
       throw e;
     }
 
-    ClientHistory history = workload.getHistory();
-    return new Summary(
-        history.countWrites(WriteRecord.Outcome.APPLIED),
-        history.countWrites(WriteRecord.Outcome.UNKNOWN),
-        history.countLookups(),
-        history.countScans(),
-        faults.getFaultCount(),
-        TimeUnit.NANOSECONDS.toMillis(simulation.getNanoTime()),
-        simulation.getFingerprint());
+    return Summary.of(simulation, workload.getHistory(), faults);
   }
 
   static Map<String, String> drawSettings(RandomGenerator random) {

@@ -9,8 +9,6 @@ import io.lodestar.core.admin.UpgradeRpcs;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.version.Release;
 import io.lodestar.testkit.simulation.Simulation;
-import io.lodestar.testkit.simulation.check.ClientHistory;
-import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -23,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,15 +104,7 @@ final class UpgradeRun {
     load.stop();
     workload.verify();
     checkFinalVersion(finalRelease.maxVersion());
-    ClientHistory history = workload.getHistory();
-    return new RandomRun.Summary(
-        history.countWrites(WriteRecord.Outcome.APPLIED),
-        history.countWrites(WriteRecord.Outcome.UNKNOWN),
-        history.countLookups(),
-        history.countScans(),
-        faults.getFaultCount(),
-        TimeUnit.NANOSECONDS.toMillis(simulation.getNanoTime()),
-        simulation.getFingerprint());
+    return RandomRun.Summary.of(simulation, workload.getHistory(), faults);
   }
 
   private void scheduleStep() {
