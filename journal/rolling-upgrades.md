@@ -30,7 +30,7 @@ Version 1 has no gate on the data path. The checks run in the handshake, in the 
 ## Strict decoding
 
 Only responses may have unknown fields. The first strict build failed 19 simulated tests: every forwarded call had a field `node`, because Jackson took `Caller.isNode()` for a property.
-`FormatsTest` now lists such getters. A comparison of the JSON types of 0.1.0, build 4e0750cc and 0.3.0 with today's found no stored field that has since been removed.
+`FormatsTest` now lists such getters. A comparison of the JSON types of 0.1.0, 0.2.0, build 4e0750cc and 0.3.0 with today's found no stored field that has since been removed.
 
 Two errors would have hidden an unknown field. The transport takes a `MalformedDataException` for a bad frame and only disconnects, so the controller converts it into a halt. History takes one for damage and repairs the object, so its documents throw another type.
 
