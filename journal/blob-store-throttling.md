@@ -43,6 +43,11 @@ A plan whose caller has timed out is refused before its first request.
 
 The first run with 40 readers exhausted the benchmark's own heap of 3 GiB, since each holds about 100 MB.
 
+## A repair during an outage
+
+`workloads/repair-in-blob-outage.yaml` repairs one node and wipes another while the store is down, with the checkers on. In its first run **the wiped node exited at its start,** because a node without data tried to create the blob directory.
+Only a node without a `cluster.id` does that now. In the second run all indexes came from peers, no request failed, and the comparison found no violation. History caught up about 20 s after the store returned.
+
 ## Denied access, and versions
 
 A client took status 400, 403 and 404 alike for a missing file, so a wrong bucket policy asked for repairs and made scans avoid intact bases. Only 404 means that now.

@@ -48,6 +48,25 @@ Bases still decode every page that has a live row, which with Zipf 0.75 is nearl
 their cost per change until most old pages were dead, at about three million changes per bucket of 100,000 rows (an estimate), and
 would triple the cost of scans. Their threshold stayed. Compaction and bases together took 0.61 µs per change in a run of 72 million.
 
+## What remains of the 0.8 µs per write
+
+One thread ran both tasks on 4.9 million changes of the reference workload, in 6 buckets of 100,000 keys, from a directory. These are its CPU times in nine warm rounds of three processes, on a busy machine.
+
+| Task | CPU ns per change | Bytes written per change | Where the time goes |
+|---|---|---|---|
+| Compaction | 113 to 176 | 95 | About half in the kernel's reads and writes, with the verifying read, and a quarter in copying pages |
+| A base after 8.5 changes per row | 293 to 400 | 8 | 45% in Zstandard's decompression, and 20% in its compression |
+
+Neither was reduced.
+
+| Idea | Result |
+|---|---|
+| Write each column chunk as it ends, and not a whole row group | Built and removed: 126 to 184 ns for compaction, and 309 to 380 for bases. |
+| Leave tiered ranges of 4 MiB uncompacted | Not built. It would save 95 of the disk's 873 B per write on three nodes, whose 200 buckets are that busy. But 4,000 buckets at 1.5M writes/s have ranges of 1 MB, so only the benchmark would gain. |
+| Write bases from a replica's index | Not built. It avoids decoding replaced rows, but an audit would then compare the index with itself. |
+
+A change is thus copied once and decoded once. Less needs a format whose pages can be skipped by row, or a store that joins objects itself.
+
 ## Levels
 
 One compaction left an extrapolated 235,000 segments on 50,000 buckets, because it counted files and never joined small ranges. The scale test fabricated

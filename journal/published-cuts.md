@@ -44,6 +44,30 @@ Tiering also carries each bucket's offset at its first prepare. That tells the c
 A prepare now names all tables if there are more than two. And only the leader's memory knew that a dropped table had had transactions, so after a failover it was restored empty beside its partner.
 I had noticed a variant of that case, and had wrongly judged it too rare to handle.
 
+## Evidence
+
+Each run of the simulator's transactions checks all its published cuts, and a quarter each check a restore during the faults and one as of a random time.
+
+| Mutation | Caught by |
+|---|---|
+| Links are ignored | 6 of 8 seeds |
+| A cut is published before it is tiered | 7 of 8 seeds |
+| The end offsets just after a cut are published instead | 3 of 60 seeds |
+| A restore takes all tiered changes | 6 of 60 seeds |
+| Pending cuts are not resumed; retention ignores cuts; a prepare names no tables | One scenario each, in one run with all three |
+
+The check of epochs has only a unit test: after a declared loss, the simulator requires only that cuts continue.
+
+`ManyTablesBenchmark -DgroupSize=2` measures from a transaction's acknowledgment to the upload of a cut that has it. These are single runs on a busy machine, each with a pause of the controller's leader and no failed transaction.
+
+| Tables | Highest lag | Size of `latest` |
+|---|---|---|
+| 2,000 of one bucket, in 1,000 groups, tiered every 90 s | 200 s, for the first cuts | 130 kB |
+BUCKETROW
+
+**What remains:** a table's first cut takes two tiering rounds, since the first only reveals that it has transactions. Above 1,800 active tables that is 360 s or more (computed), so Spark refuses such a table for a minute or two.
+Tiering all those tables at once instead would quadruple the rounds that the schedule allows.
+
 ## Spark
 
 Spark analyzes each DataFrame when it is created, so a rule of the analyzer sees the two sides of a join at different times. The jar now leaves `NAME` unexpanded until the optimizer.

@@ -2,9 +2,12 @@ package io.lodestar.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.history.EpochHistory;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.cut.CutLag;
 import io.lodestar.history.cut.CutLog;
+import io.lodestar.history.cut.PendingCut;
 import io.lodestar.history.cut.PublishedCut;
 import io.lodestar.history.metadata.HistoryStore;
 import java.io.IOException;
@@ -71,6 +74,25 @@ class CutLogTest {
     long omittedMicros = table.changes.getFirst().get((int) cutOffsets[0]).timestamp();
     assertThat(CutLag.omitsChangeBefore(table.openIndex(), cutOffsets, omittedMicros)).isFalse();
     assertThat(CutLag.omitsChangeBefore(table.openIndex(), cutOffsets, omittedMicros + 1)).isTrue();
+  }
+
+  @Test
+  void pendingCutIsReplacedOnlyByALaterEpochThatStartsBelowIt() throws IOException {
+    var table = new TestTable(objects.openStore(), 1, 1, Map.of());
+    table.tierChanges();
+    long startOffset = table.getHead().tiered().offsets()[0];
+    table.commitUpdate(
+        new HistoryUpdate.StartEpochs(
+            new TreeMap<>(Map.of(0, new EpochHistory.Start(1, startOffset)))));
+
+    assertThat(isReplaced(table, startOffset, 0)).isFalse();
+    assertThat(isReplaced(table, startOffset + 1, 0)).isTrue();
+    assertThat(isReplaced(table, startOffset + 1, 1)).isFalse();
+  }
+
+  private static boolean isReplaced(TestTable table, long endOffset, int epoch) {
+    return new PendingCut.Position(table.info.uuid(), new long[] {endOffset}, new int[] {epoch})
+        .isReplacedIn(table.getHead());
   }
 
   private void writeCut(long id) {
