@@ -63,7 +63,7 @@ The check of epochs has only a unit test: after a declared loss, the simulator r
 | Tables | Highest lag | Size of `latest` |
 |---|---|---|
 | 2,000 of one bucket, in 1,000 groups, tiered every 90 s | 200 s, for the first cuts | 130 kB |
-BUCKETROW
+| 2 of 2,000 buckets, before pending cuts were stored | 62 s until the pause; 103 s and rising after two elections | 2.5 kB |
 
 **What remains:** a table's first cut takes two tiering rounds, since the first only reveals that it has transactions. Above 1,800 active tables that is 360 s or more (computed), so Spark refuses such a table for a minute or two.
 Tiering all those tables at once instead would quadruple the rounds that the schedule allows.

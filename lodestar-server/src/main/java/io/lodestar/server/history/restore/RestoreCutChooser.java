@@ -1,6 +1,7 @@
 package io.lodestar.server.history.restore;
 
-import io.lodestar.core.admin.TableDrop;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.PlanRestores;
 import io.lodestar.core.history.HistoryRpcs.RestorePlan;
@@ -105,7 +106,9 @@ final class RestoreCutChooser {
       liveSources.compute(source, (_, _) -> liveTables.apply(source));
     }
     if (!request.tieredOnly() && request.maxTimestampMicros() == Long.MAX_VALUE) {
-      checkDropsFenced(request.sources());
+      request.sources().stream()
+          .filter(source -> !liveSources.containsKey(source))
+          .forEach(this::checkDropped);
       return CompletableFuture.completedFuture(new RestorePlan(true, liveSources, Map.of()));
     }
     List<String> sources =
@@ -123,18 +126,31 @@ final class RestoreCutChooser {
         .thenCompose(_ -> readUntilAvailable(() -> selectCuts(request, sources)));
   }
 
-  /** Until then, a dropped source can finish a transaction that the cut of the others lacks. */
-  private void checkDropsFenced(List<String> sources) {
+  /**
+   * A source that fails later would leave the others restored. Until its fence, a dropped source
+   * can finish a transaction that the cut of the others lacks.
+   */
+  private void checkDropped(String source) {
+    boolean isKnown =
+        context.getState().getRetainedTables().entrySet().stream()
+            .anyMatch(
+                table ->
+                    table.getValue().name().equals(source)
+                        || table.getKey().toString().equals(source));
     for (TableMetadata table : context.getController().getMetadata().tables().values()) {
-      TableDrop drop = table.drop();
       TableInfo info = table.info();
-      if (drop != null
-          && !drop.fenced()
-          && (sources.contains(info.name()) || sources.contains(info.uuid().toString()))) {
-        throw new RpcException(
-            RpcError.UNAVAILABLE, "table '" + info.name() + "' is still being dropped");
+      if (info.name().equals(source) || info.uuid().toString().equals(source)) {
+        if (table.holdsName()) {
+          throw new RpcException(
+              RpcError.UNAVAILABLE, "table '" + info.name() + "' is still being dropped");
+        }
+        isKnown = true;
       }
     }
+    checkArgument(
+        isKnown,
+        "this cluster has no live or dropped table '%s'; for one of another cluster, use --tiered-only or RestoreOptions.tieredOnly",
+        source);
   }
 
   /** {@code sources} has the request's, with a UUID for each live table. Blocks. */

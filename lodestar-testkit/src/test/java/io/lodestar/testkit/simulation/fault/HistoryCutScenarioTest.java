@@ -79,6 +79,10 @@ class HistoryCutScenarioTest extends BasketScenario {
     assertThat(verifySum(cluster, restoreBoth("_tiered", TIERED_ONLY))).isPositive();
     assertThatThrownBy(() -> restoreBoth("_now", ALL_CHANGES))
         .hasMessageContaining("already exists");
+    Map<String, String> mistyped = ImmutableMap.of("stock", "inventory", "sales", "ordres");
+    assertThatThrownBy(() -> await(admin.restoreTablesAsync(mistyped, ALL_CHANGES)))
+        .hasMessageContaining("no live or dropped table 'ordres'");
+    assertThat(await(admin.listTablesAsync())).noneMatch(table -> table.name().equals("stock"));
   }
 
   @Test
