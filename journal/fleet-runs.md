@@ -193,6 +193,8 @@ The controller now [plans the leaders without a node that stays slow](large-clus
 
 Slow nodes also kept regaining buckets and losing them again: ten of them were found slow three to eight times in seven minutes, or handed over for a slow disk.
 
+After the controller's second election, one commit failed its check of contiguous ranges, and was repeated 5 s later. Probably the new leader had read its parent just before the old one's commit was published.
+
 ### The answers
 
 1. See the second attempt on disk, below.

@@ -48,7 +48,7 @@ Twice the load took only 12% more CPU time. So at 1.5M most of the cost is per r
 | Table creation, sampled each second | 3.0 | 3.9 | 4.0 | The same machine, with 1.7 stolen |
 | Failover | | | | Not separable from the handovers of slow nodes. The slowest request then took 2.8 s, as without a fault. |
 | Repair, on 43 machines | 18.7 | 23.6 | 24.6 | More work: 40,500 writes/s against 28,500, as a peer of the lost node and of a slow one |
-| Each server's longest wait for publication | 98 | 117 | 146 | Not traced. Its machine had 0.65 cores stolen, against 0.39. |
+| Each server's longest wait for publication | 98 | 117 | 146 | It wrote two files again, because the accepted offset of one of their buckets had changed meanwhile. The cluster had 140 such rewrites, probably from the handovers. |
 | Readers after the load | Under 2 | Under 2 | 44 | A slower machine: 2.7 cores were stolen, against 0.3 |
 
 **What stands in the way.** It is the tail. The median server has idle time at 3M writes/s. The slowest lookups are the network's. The slowest writes, up to 19 s, waited on the peers of slow nodes, which led up to 124 buckets instead of 77.
