@@ -195,9 +195,22 @@ Slow nodes also kept regaining buckets and losing them again: ten of them were f
 
 After the controller's second election, one commit failed its check of contiguous ranges, and was repeated 5 s later. Probably the new leader had read its parent just before the old one's commit was published.
 
+### Second attempt on disk: correct, but overloaded at half the rate
+
+It had default pinning, 750,000 writes/s, and a request timeout of 3 minutes. The preload of 400 million rows took 218 s. A server was lost and repaired, five were added, and 97 files were compacted. No request failed in those 5 minutes, and both comparisons found no violation.
+But **some writes waited 153 s, and history lagged by 361 s and was rising.** A step to 1.5M reached 951,000 writes/s, and 18.8 million requests failed. [The tables](where-the-time-goes.md#sixty-machines-with-the-index-on-disk) have the figures.
+
+- **Writes queued for their index reads,** for 6 to 12 s, at only 8,000 to 16,000 reads/s per node on disks that gave 107,000 when idle. A shard has 32 such reads in flight, so each took 4 ms or more. The shards waited for a core two thirds of the time; I did not separate that from the device's latency under load.
+  The worst nodes were again mostly peers of slow ones, with 90 to 122 leaders.
+- **History fell behind on every node. Wrong guess:** that tiering starved at idle priority. Its threads waited only 0.11 s per second. But a round of about 85 MB does not fit the tiering buffer of a 416 MiB budget, so tiering read the WAL.
+  A bucket's entries there are tiny and scattered, and each costs a read and a decompression: 0.14 cores on the profiled node. A file makes those reads one after another, each by way of the shard. Changes of leaders also caused 558 rewrites of files.
+- **The heap of 1 GiB distorts the run.** It caused that overflow, and the collector took 16 to 25 µs per write. A real node has 32 GiB. A fair run needs a larger heap and a preload of many minutes, or a `tiering.interval` that fits the buffer.
+
+The runs cost 385 core-hours in all, of which 20 went to two mistyped options.
+
 ### The answers
 
-1. See the second attempt on disk, below.
+1. Not at 1.5M writes/s, and not within the limits at half of that. The results stayed right through all of it.
 2. A server sent 14,000 packets/s instead of 16,600; the target is 12,500. A write cost 56 µs instead of 52, of which the compiler still took 4; the target is 32. Lookups took 0.6 times the floor at p50, but the floor does not avoid slow hosts as Lodestar does, so that ratio flatters it.
    Deliveries and the slowest request missed their targets by far.
 3. In memory, 2.25M writes/s held for 30 s for all but two readers' machines. At 3M no request failed, but the last ones ended 6 s late, on the peers of slow nodes. The median server still had 0.8 idle cores, and a write cost 31.5 µs. So the tail ends the steps, not the mean.

@@ -53,6 +53,37 @@ Twice the load took only 12% more CPU time. So at 1.5M most of the cost is per r
 
 **What stands in the way.** It is the tail. The median server has idle time at 3M writes/s. The slowest lookups are the network's. The slowest writes, up to 19 s, waited on the peers of slow nodes, which led up to 124 buckets instead of 77.
 
+## Sixty machines, with the index on disk
+
+The profile `disk` on the same machines, at 750,000 writes/s with a request timeout of 3 minutes. A server's 20 million rows took 2.3 GB on disk, beside a heap of 1 GiB. One server was cut off at 78 s and repaired from 116 s, and five joined at about 190 s. No promise was violated.
+
+**The limit** of the disks is about 7 million writes/s: the median one served 107,000 random reads/s, and a write with its share of lookups needed 0.8. The network's floor had a p50 of 18 and 46 ms.
+
+| Period | Writes/s | Write p50; p99, ms | Lookup p50; p99, ms | History lag, s | CPU µs per write |
+|---|---|---|---|---|---|
+| Minute 1 | 747,096 | 75; 11,796 | 31; 367 | 122 | 151 |
+| Minute 3, with the repair | 731,700 | 146; 34,341 | 46; 459 | 241 | 156 |
+| Minute 5, with the new servers and a compaction | 729,528 | 412; 68,157 | 50; 721 | 361 | 165 |
+| 45 s at 1.5M | 950,716 | 5,702; 34,865 | 52; 901 | | 124 |
+
+In minute 1, the slowest 1% of writes spent 10.9 s in the client, 6.6 s waiting for their index read, and 1.6 s for their reply. The typical one spent 9 ms on that read.
+
+| CPU µs per write, before the loss | Shards | WAL, with its reads | Compiler | Collector | Network | Streams | Index flushes and merges | The rest |
+|---|---|---|---|---|---|---|---|---|
+| | 60 | 17 | 16 | 16 | 13 | 13 | 5.7 | 10 |
+
+The median server computed on 2.9 cores, of which 2.0 for Lodestar; 0.44 were stolen and 0.52 idle. Its disk was 42% busy with 10,600 reads/s, and it sent 11,100 packets/s.
+
+| Phase, in seconds | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| Joining | 5.5 | 7.5 | 11 | A slower machine: 1.5 cores were stolen, against 0.1 |
+| Table creation | 3.3 | 3.3 | 3.4 | No tail |
+| Repair from peers, on 43 machines | 36 | 64 | 73 | Not its own load or steal time, so probably its source |
+| Moves after five servers joined, on 29 machines | 153 | 225 | 227 | More work: a new server, with 83 indexes against 11 |
+| Each server's longest wait for publication | 298 | 411 | 453 | All were late; the last also rewrote 14 files |
+
+**What stands in the way** is not the disks' rate. It is the 64 reads that a node's writes may have in flight, and tiering from the WAL once its buffer overflows. [The run's record](fleet-runs.md#second-attempt-on-disk-correct-but-overloaded-at-half-the-rate) has the evidence.
+
 ## Sixty machines, release 0.3.0
 
 60 servers and 64 generators of 4 cores, and MinIO on 20 machines, with 60 million keys in memory, for 5 minutes. A server was paused for good at 90 s, and repaired from 150 s. The cluster carried 1.5M writes/s,
