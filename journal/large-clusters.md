@@ -73,6 +73,7 @@ The buckets are nearly empty, so the repair's time is that of its coordination. 
 
 - **20 nodes with 7,500 replicas each, on about three cores and without the optimizing compiler,** elected no leaders within 30 s. The rounds of recovery were repeated faster than they were answered. Each node had a seventh of a core for 40 times its normal replicas, so this says little about a real cluster.
 - **16 nodes with one replica per bucket** loaded, and then fell behind at 3,000 writes/s, on 2.7 cores in all. The controller changed its leader 24 times. On its loop, the placement round's visit of every bucket took 13% of the time, and applying offered files 10%. A seed therefore needs cores of its own.
+- **Six nodes with one replica per bucket** found [a bug that blocked a table's history](bugs/elections-before-first-commit-block-history.md). After its fix, they completed the run and its comparison with no failed request and no violation, but carried only 4,200 of 5,000 writes/s on three contended cores.
 
 ## Still linear in the nodes
 

@@ -57,7 +57,7 @@ Twice the load took only 12% more CPU time. So at 1.5M most of the cost is per r
 
 The profile `disk` on the same machines, at 750,000 writes/s with a request timeout of 3 minutes. A server's 20 million rows took 2.3 GB on disk, beside a heap of 1 GiB. One server was cut off at 78 s and repaired from 116 s, and five joined at about 190 s. No promise was violated.
 
-**The limit** of the disks is about 7 million writes/s: the median one served 107,000 random reads/s, and a write with its share of lookups needed 0.8. The network's floor had a p50 of 18 and 46 ms.
+**The limit** of the disks is about 8 million writes/s: the median one served 107,000 random reads/s, and a write with its share of lookups needed 0.8. The network's floor had a p50 of 18 and 46 ms.
 
 | Period | Writes/s | Write p50; p99, ms | Lookup p50; p99, ms | History lag, s | CPU µs per write |
 |---|---|---|---|---|---|
