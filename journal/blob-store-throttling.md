@@ -38,7 +38,7 @@ A plan whose caller has timed out is refused before its first request.
 | Case | Result |
 |---|---|
 | Four readers of 600 buckets, at 100 reads a second | All finish in 11 s; their 930 answered requests need 8.3 s. The store refuses 151 more, and the node sends 85 HEAD requests. |
-| 40 readers of 1.2 million changes, compacted 24 times as in a day, beside writes; 100 requests a second for readers and three nodes together | All finish in 92 s, in which the store answers 9,184 requests, its limit. It refuses 9,273 more. History lags by at most 16 s, with a tiering interval of 1 s. |
+| 40 readers of 1.2 million changes, compacted 24 times as in a day, beside writes; 100 requests a second for readers and three nodes together | All finish in 92 s, in which the store answers 9,184 requests, its limit. It refuses 9,273 more. History lags by at most 16 s, with a tiering interval of 1 s. A later run took 110 s, with a lag of 19 s. |
 | Half of all requests refused at random | Nothing fails, and history lags by under 60 s. But it is slow: scans of 48,000 rows take 16 to 20 s and streams 40 to 49 s, at a client's 5 requests a second. |
 
 The first run with 40 readers exhausted the benchmark's own heap of 3 GiB, since each holds about 100 MB.
@@ -47,6 +47,7 @@ The first run with 40 readers exhausted the benchmark's own heap of 3 GiB, since
 
 `workloads/repair-in-blob-outage.yaml` repairs one node and wipes another while the store is down, with the checkers on. In its first run **the wiped node exited at its start,** because a node without data tried to create the blob directory.
 Only a node without a `cluster.id` does that now. In the second run all indexes came from peers, no request failed, and the comparison found no violation. History caught up about 20 s after the store returned.
+The fix broke `cluster start`, whose new nodes already have that id; the launcher now creates the directory.
 
 ## Denied access, and versions
 
