@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Admission by credit](admission.md)
 - [Priorities](priorities.md)
 - [Quotas](quotas.md)
+- [A lost rack, a second loss, and all clients reconnecting](collapse-cases.md)
 - [One memory budget per node](memory-budget.md)
 - [Size limits, and exceptions that every replica reaches](size-limits.md)
 - [Size limits of history](size-limits-of-history.md)

@@ -1,0 +1,25 @@
+# A lost rack, a second loss, and all clients reconnecting
+
+These cases were meant to find the next collapse after the [send window](send-window.md) and [deadlines](deadlines.md). None broke a promise. Their latencies are still unknown, since no quiet machine ran them.
+
+## On real processes
+
+One run each, with all checkers. The nodes and the generator shared six cores with other work, on a machine with a load average of 60 to 150. In the first run, each node's threads waited for a core seven times as long as they ran.
+
+| Case | Result |
+|---|---|
+| `bin/time-capped-link rack-loss --scale 0.25`: two of seven nodes are killed | No request failed, and the final comparison found no violation. The repair ended 100 s after the kill. The write p99 was 0.6 to 1.3 s before it and up to 8.1 s during the repair. Readers fell 34 s behind, until the links' limit was lifted. |
+| `second-loss`, at that scale: a second node is killed 10 s after the repair may begin | **21 of 140 buckets lost their majority,** about as many as had both nodes, so the repair had saved few or none. Their 71,389 requests failed. The others kept serving, and the running checks found no violation. The final comparison needs all buckets, and did not run. A rebuild of the command also took CPU time. |
+| `workloads/reconnect.yaml`: 600 clients, twice | No failed request and no violation. **The stalls of 5.4 and 2.5 s miss the limit of 2 s.** |
+
+The [earlier run](send-window.md#results) of the second loss failed no request. Why this one lost majorities was not traced; a repair that is short of CPU time would explain it.
+
+## Simulated
+
+`CollapseScenarioTest` has the three cases on six nodes, with all checkers, and passed with seeds 1 to 3. Writes resume within 2 s of a loss and take under 0.5 s during the repair, and 200 clients finish their writes within 2 s of a reset.
+A second loss that takes a majority stops only those buckets, which recover when the node returns. The simulator has no CPU limit, and these links have none either.
+
+**What failed.** The test first limited the links, so that its load used 80% of the busiest. That was 2 Mbit/s, and after the losses the slowest write took 4.7 s in one case and 16 s in another.
+The guess was that requests in the link's queue inflate the window's round trip, and so the window. Probing until that round trip stopped falling changed nothing (4.2 s), and was not committed.
+A trace showed a window mostly near its minimum of 32 KiB, which by itself is over a second of queue when other traffic leaves 25 kB/s. So the case needs a faster link, which is too slow to simulate in a test.
+The window released only a third of the streams' bytes in that trace, which is unexplained.
