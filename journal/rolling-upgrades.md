@@ -64,4 +64,18 @@ In seed 70000466 a node was killed within the checker's millisecond between two 
 
 `bin/test-upgrade` ran on 6 cores of a busy machine, which held three nodes and all loads. Its latencies say nothing about the product: in one run the generator itself was up to 5.8 s late.
 
-Two runs of 420 s and 400 s ended before the last restart after the finalization, or within seconds of it, which fails the script. The second went on to its checks: no request of the benchmark failed, no promise was violated, and Flink's copy had all 80,000 rows.
+No run has passed the script yet: each time, the loads ended before the last of the extra restarts after the finalization, or within seconds of it. The default is now 600 s, which has not been run.
+In the two runs that went on to their checks, the three rolls and the finalization were under all loads.
+
+| | 400 s | 480 s, commit `826641963` |
+|---|---|---|
+| Failed requests of the benchmark, at 5,000 writes/s and 1,000 lookups/s | 0 | 0 |
+| Its slowest request | 8.4 s | 4.6 s |
+| Violations, in the benchmark and the promise check | 0 | 0 |
+| Rows in Flink's copy, without a restart of a job | All 80,000 | All 96,000 |
+| Failed writes of the promise check's Java client | 0 of 73,973 | 0 of 89,859 |
+| Of its command line, with a timeout of 4 s | 0 of 12,529 | 21 of 15,031 |
+| Of its Java client with a timeout of 700 ms | 941 of 66,935 | 2,660 of 81,616 |
+| Of its HTTP client, which does not retry on another node | 1,832 of 29,561 | 2,643 of 35,985 |
+
+The stalls of 2 to 4 s occurred during the rolls, at load averages of up to 160 on 32 cores. Both runs also stalled for longer before the first restart. A run on a quiet machine must show how much of this a restart causes.
