@@ -52,6 +52,42 @@ The last batch of seeds was stopped before it reported, so none covers the compr
 
 Not checked: `demo`, a reset of the key horizon, the send window on a limited link, how soon a slow node is detected, bulk loads, the type `JSON`, `returning`, Spark's jar, and Kafka with tokens.
 
+## A second check, of the later changes
+
+Another tester (a model) that wrote none of the code used the same harness on six overloaded cores, with three to five nodes. Each run had one to two minutes of overlapping faults, and ended with `audit`.
+Only the mixed load's checker has been shown to fail on falsified records. The other loads are new, and that of the restores found a bug.
+
+| Promise | Load and particular faults | Commits | Result |
+|---|---|---|---|
+| P1 to P6 with the compressed WAL | Mixed load. Flipped bits in symbols, entries and last records, zeroed sectors and truncations, 11 in all. | `0a7b1f0c`, `ead33aca` | Held |
+| Clients that stop reading or disconnect harm no other | Mixed load beside ten processes that were paused and killed, each with up to 18,000 lookups of rows up to 900 kB. Nodes had 512 MiB of heap. | `0a7b1f0c` | Held; no node exited, and the lookups' credit returned to zero |
+| `import --bulk`: the later row wins, and the counts of a failure are right | Five files of 250,000 rows with duplicate keys, an index of 8 MiB, damaged and deleted index files, and full disks | `0a7b1f0c` | Held. The checker misread one message and reported 11,548 changes too many, exactly those that it named as unknown. |
+| Data of 0.3.0 opens whole | The same, from a killed cluster of 0.3.0, with kills from 3 s after the upgrade | `49c24e72` | Held |
+| Resident buckets keep their rows while old runs are deleted | Mixed load with an index of 12 MiB, and 14 kills and power losses | `10fdca48` | Held |
+| The new encoders of streams and Parquet | Mixed load, with a string column whose number of values keeps changing, and compactions every 5 s | `49c24e72` and later | Held. No other Parquet library read the files. |
+| P7 and P8, with schema changes | Transfers, in three runs, one with a declared loss | `0a7b1f0c`, `ea88e89f`, `b6194096` | Held |
+| No request for an old name reaches a renamed table | Six kinds of HTTP request to every node, during 171 renamings and one-way cuts | `fca05749` | Held |
+| Only Kafka consumers that have read lost changes are stopped | Kafka load, with a lost majority, twice | `fca05749` | Held. In the first run a group restarted two partitions at 0. The second, with the same seed, showed that its first commits are made on the nodes that are lost. |
+| Tables that are restored together have whole transactions | Transactions on tables that are created and dropped; live, tiered and past restores | `aee92bea` | **[Broken twice](published-cuts.md), and fixed.** 49 restores on `ead33aca` and `b6194096` then held. |
+| A row never expires early, always expires, and the views agree | 73,711 expiries beside transactions, while the TTL changed between 3 and 9 s | `10fdca48` | Held. Ages were 3.06 to 17 s. Wall clocks were right. |
+| A rolling upgrade, a rollback and a finalization lose nothing | Mixed load; each restart chose one of two builds at random | `e90f3c47` | Held. No old build started after the finalization, so its refusal is unchecked. |
+| A quota holds, and changing it loses nothing | With TLS, a quota of 500/s against 79 short-lived clients; mixed load during six changes | `ead33aca` | Held; at most 4,463 requests of a kind in 10 s |
+| A node that keeps pausing costs no answer | Mixed load on five nodes, of which the controller's leader paused 380 times | `b6194096` | Held. Where its leaders went was not checked. |
+| P4's five minutes, on starved nodes | An existing simulator test with other seeds | `e90f3c47`, `ead33aca` | **[Broken, open](bugs/stalling-controller-exceeds-history-lag.md)** |
+
+| Run | Commit | Result |
+|---|---|---|
+| Promise check, seed 201, 3 nodes, compressed WAL | `0a7b1f0c` | No violation |
+| Promise check, seed 204, 5 nodes | `e90f3c47` | **Ended without a result,** at a load average of 150: the nodes were not all ready at once within 180 s. In the next run, the load's new tables kept making single nodes unready, so [the wait was changed](eased-tests.md). |
+| The same seed, still with the old wait | `ead33aca` | No violation; the highest lag was 37 s |
+| 3,800 simulator seeds before the shard cycle: 600 general, 2,800 of transactions and 400 of upgrades | Five commits | All pass |
+| 3,000 general seeds from 62,000,000, with the shard cycle and compressed replication | `ead33aca` | All pass |
+| 4,000 seeds of transactions from 48,000,000 | `b6194096` | **Seed 48,001,361 fails** before its checker runs. Two drains took effect after their cancellations, which the schedule does not order, so its last restore was rightly refused. |
+| Seeds from 37,000,000, which pause single loops | `b6194096` | **Seed 37,000,362 fails.** Two of three clocks had jumped, the cluster time was an hour behind, and a key was refused as ahead. That is documented, but the run excuses it only in its own phase of wrong clocks. |
+
+Neither of those two runs has been corrected yet. Two further observations: a graceful stop on a full disk waits until its timeout, and then leaves the recovery to the WAL. And `/ready` fails for a moment whenever a table is created.
+The 90 reproductions were not repeated.
+
 ## The 90 reproductions of earlier bugs
 
 They ran on `9b801fff`. All harnesses first got the documented step `cluster init`, and four clients got timed keys. Then 79 passed, and no other showed a regression:
