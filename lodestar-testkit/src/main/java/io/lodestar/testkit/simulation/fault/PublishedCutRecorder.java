@@ -114,9 +114,12 @@ final class PublishedCutRecorder {
   private CompletableFuture<List<TableInfo>> startRestore(String suffix, @Nullable Instant asOf) {
     Map<String, String> sources = new LinkedHashMap<>();
     tables.forEach(table -> sources.put(table.name() + suffix, table.name()));
+    // The faults may have left nodes draining, and those take no new replica.
+    int replicaCount = asOf == null ? 0 : 1;
     return admin.restoreTablesAsync(
         sources,
-        new RestoreOptions(asOf, 0, /* tieredOnly= */ false, /* skipsOldHistory= */ false));
+        new RestoreOptions(
+            asOf, replicaCount, /* tieredOnly= */ false, /* skipsOldHistory= */ false));
   }
 
   private CutLog openLog() {
