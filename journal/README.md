@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Replication for many slow groups](replication.md)
 - [Replication by rounds over per-bucket logs](rounds.md)
+- [One cycle for a shard's work](shard-cycle.md)
 - [One log per leader shard and replica set](shared-logs.md)
 - [The shared WAL](wal.md)
 - [ReadIndex or a lease](proof-of-leadership.md)

@@ -60,3 +60,28 @@ An unprivileged thread cannot regain priority, and inherits that of the thread t
 
 Linux still gives an idle thread a turn on a busy core, and ends it at the next tick. Beside a busy loop on one core, an idle process got 9 turns in 10 s, of up to 3.96 ms. With a yield every 200 µs it got 126 turns of 0.2 ms.
 Flushes and merges now check for that after each block, and Parquet's writer and reader after each 64 rows or page. One zstd call on a page of text still takes about 0.5 ms, and sorting a bucket's rows about 1 ms (both computed).
+
+## Why background work became overdue beside idle cores
+
+At 420,000 writes/s, 1.7 of the 12 cores idled, yet flushes and tiering kept reaching 90% of their backlog. They then took half of a shard's core, and the slowest writes waited 24 to 116 ms for their round.
+
+My first guess was that Linux spreads `SCHED_IDLE` threads badly, and that the node needed its own scheduler with a worker on each core. Moving threads in phases of 15 s did not support that:
+
+| Layout | Write p99 of each 5 s, ms | Delivery p99, ms |
+|---|---|---|
+| As built | 33, 31, 28 | 971, 107, 93 |
+| Idle threads kept off the unreserved core | 16, 26, 94 | 82, 92, 145 |
+| And the stream encoders in the idle class on all cores | 82, 110, 58 | 216, 220, 148 |
+
+The cause was the [disk scheduler](disk-scheduler.md). It took a request's whole duration for device time, although an idle thread runs for only a quarter of it. It then paused the queue in proportion, and let no other queue start meanwhile.
+It also took a WAL thread's wait for its core for a congested device. It now subtracts the time that the thread has run or waited for a core.
+
+| One run each, on different VMs | Before, at 420,000/s | After, at 430,000/s |
+|---|---|---|
+| Cores of overdue threads, first two phases | 0.38, 0.67 | 0.08, 0.06 |
+| Lookup p99; delivery p99, ms | 3.7; 232 | 3.1; 86 |
+
+The first run also changed layouts, and the second had cheaper flushes and streams, so only the first row isolates this change.
+
+**A scheduler of steps inside the process was not built.** The idle class already gives bulk work each core's gaps, and takes them back at once. What it lacked was a bound on the turns that Linux gives it anyway:
+a shard's cycle took over 3 ms 1.5 times a second, 3.8 ms on average, which is one tick. Flushes, merges and Parquet therefore [yield every 200 µs](bulk-work.md).

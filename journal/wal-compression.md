@@ -19,6 +19,22 @@ One run each on the same VM, of 70 s at 330,000 writes/s on 20 million keys, wit
 | Shards' CPU time per write, µs | 8.6 | **10.9** |
 
 I had expected 1.2 µs, from the encoder's speed on index rows; it costs twice that. The shards then became the limit, until [they had cores of their own again](thread-scheduling.md#four-cores-with-a-network-thread).
-So this is a real trade-off, and `wal.compression=false` is for a node whose disk has bandwidth to spare. Encoding only on the leader would return about 1.5 µs (estimated).
+So this is a real trade-off, and `wal.compression=false` is for a node whose disk has bandwidth to spare.
 
-A symbol has at most 8 bytes that occurred at least three times in a sample, and is copied into up to 16 later segments. Erasing a value from the disk will have to retrain too.
+## Compressing once
+
+At 450,000 writes/s, the encoder was 24% of the shards' time, two thirds of it on followers.
+
+| Option | Result |
+|---|---|
+| An encoder without branches, on four parts of an entry at once | 2.1 ns per byte, like the plain one. The cores are hardware threads whose siblings are busy, so instructions cost as much as mispredictions. |
+| Send both forms of an entry | Not built. It would save about 0.25 µs more, for half as many replication bytes again. |
+| Store each leader's table in the follower's segment | Not built. A segment would hold a table per peer, and the format would change. |
+| Send the compressed form, and let all shards converge on one table | Chosen. Decoding takes 1.1 ns per byte, and replication carries half the bytes. |
+
+A table has a generation, and a shard adopts the highest that it receives for its next segment. Until then it compresses the decoded entry itself, so a mismatch costs only time.
+[The gain](where-the-time-goes.md#each-change-of-the-shard-by-itself) was measured later.
+
+Without any compression the disk still stalls: at 450,000 writes/s with only 512 MiB of WAL retained, the slowest fsyncs of 5 s took up to 358 ms. I had hoped that so few blocks would stay in the host's cache.
+
+A symbol has at most 8 bytes that occurred at least three times in a sample. It is copied into up to 64 later segments, also those of peers. Erasing a value from the disk will have to retrain too.
