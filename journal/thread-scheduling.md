@@ -85,3 +85,14 @@ The first run also changed layouts, and the second had cheaper flushes and strea
 
 **A scheduler of steps inside the process was not built.** The idle class already gives bulk work each core's gaps, and takes them back at once. What it lacked was a bound on the turns that Linux gives it anyway:
 a shard's cycle took over 3 ms 1.5 times a second, 3.8 ms on average, which is one tick. Flushes, merges and Parquet therefore [yield every 200 µs](bulk-work.md).
+
+## Letting the other threads use the shards' cores
+
+On [60 machines](fleet-runs.md), streams and WAL syncs starved on the one unreserved core while the shards' cores idled. I therefore let the streams, the WAL threads and the compiler run on the shards' cores too, in alternating phases of 15 s at 370,000 writes/s on three nodes:
+
+| Those threads run on | Write p99 of each 5 s, ms | Cores that the shards waited for |
+|---|---|---|
+| The unreserved core (kept) | 21, 27, 15; 17, 15, 21 | 0.0; 0.0 |
+| The shards' cores too | 26, 48, 24; 28, 40, 21 | 0.5; 0.4 |
+
+So no fixed layout suits both busy shards and a fleet's idle ones, and a fleet of small machines needs `shards.pinned=false`. A node that unpins itself while its shards are mostly idle was not built.

@@ -195,3 +195,17 @@ By minute, the write p99 was 42, 27, 24, 35 and 59 ms, the lookups' 5.0, 3.3, 3.
 
 **What stands in the way of 600,000.** That rate needs under 20 µs per write on all 12 cores, and this takes 27. Compression costs about 3 µs, and without it the device stalls. The shards' profile is flat: evaluation and applying are a third each, and mostly cache misses.
 Without compression, on tmpfs and 4 million keys, unpinned nodes carried 600,000 writes/s for 20 s at 17.8 µs, with a write p99 of 71 ms and a lookup p99 of 9 ms.
+
+## Each change of the shard by itself
+
+Consecutive builds on one VM, one run each: 15 s after 50 s of warm-up at 300,000 writes/s on 4 million keys, on tmpfs, with at most 0.2% stolen. The first run on a VM is usually a little slower, but these followed another.
+The compiler still took 2.1 to 2.8 µs. The first build already had the [cheaper streams and flushes](bulk-work.md).
+
+| Build | Shards, µs per write | All threads | Write p50; p99, ms | Lookup p99, ms |
+|---|---|---|---|---|
+| Before | 12.4 | 27.7 | 7.6; 17.4 | 2.6 |
+| [Entries compressed once](wal-compression.md#compressing-once) | 10.9 | 25.3 | 6.8; 14.1 | 1.9 |
+| And [one cycle](shard-cycle.md) | 10.6 | 24.4 | 6.3; 12.6 | 1.9 |
+| And the [disk scheduler's accounting](thread-scheduling.md#why-background-work-became-overdue-beside-idle-cores), yields, row expiry, quotas and cluster versions | 10.6 | 24.6 | 6.2; 11.4 | 1.5 |
+
+Threads that the first change does not touch also took about 10% less in its run, so part of that step is the VM. The cycle's 0.3 µs is within the noise; its gain is latency.
