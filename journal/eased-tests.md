@@ -77,3 +77,8 @@ The same tester read each change that a developer reported.
 | `UpgradeRun` waits for a frame between the releases, instead of asserting one at its end | As strict; every run now has mixed releases. It shifted all schedules, so the failed seed no longer repeats. |
 | `VersionChecker` also reads the disks of stopped nodes | The rule is the same. It had missed a node that was killed between two samples. |
 | The benchmark's live readers start at the end of the preload | As strict for every later change, and the verifier still reads the preload. |
+| `SchemaScenario.assertAuditPasses` calls through a new client | As strict. Its single attempt had met a connection from before a power loss. |
+| The simulator's restore as of a time asks for one replica | It accepts no refusal, and checks the same rows. That restore no longer covers replication; the live one does. |
+
+The tester changed one check itself, which **nobody else has reviewed yet.** `KeyedLoad` now also excuses a key that is refused as ahead while overlapping jumps have put a majority of clocks behind, and for 3 s afterwards.
+That is the documented behavior, and seed 37,000,362 failed on it. No schedule changed.

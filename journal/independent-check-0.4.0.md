@@ -72,6 +72,7 @@ Only the mixed load's checker has been shown to fail on falsified records. The o
 | A row never expires early, always expires, and the views agree | 73,711 expiries beside transactions, while the TTL changed between 3 and 9 s | `10fdca48` | Held. Ages were 3.06 to 17 s. Wall clocks were right. |
 | A rolling upgrade, a rollback and a finalization lose nothing | Mixed load; each restart chose one of two builds at random | `e90f3c47` | Held. No old build started after the finalization, so its refusal is unchecked. |
 | A quota holds, and changing it loses nothing | With TLS, a quota of 500/s against 79 short-lived clients; mixed load during six changes | `ead33aca` | Held; at most 4,463 requests of a kind in 10 s |
+| No refused transaction applies, and none applies twice, on starved nodes | Transfers against three nodes on one core, with kills and pauses, twice: 198,991 unknown outcomes and 256,024 refusals | `b6194096`, `76778a6b` | Held, so [the benchmark's report](bugs/bench-reports-unexplained-transaction-changes.md) was not reproduced. One killed process took over 45 s to exit. |
 | A node that keeps pausing costs no answer | Mixed load on five nodes, of which the controller's leader paused 380 times | `b6194096` | Held. Where its leaders went was not checked. |
 | P4's five minutes, on starved nodes | An existing simulator test with other seeds | `e90f3c47`, `ead33aca` | **[Broken, open](bugs/stalling-controller-exceeds-history-lag.md)** |
 
@@ -83,9 +84,10 @@ Only the mixed load's checker has been shown to fail on falsified records. The o
 | 3,800 simulator seeds before the shard cycle: 600 general, 2,800 of transactions and 400 of upgrades | Five commits | All pass |
 | 3,000 general seeds from 62,000,000, with the shard cycle and compressed replication | `ead33aca` | All pass |
 | 4,000 seeds of transactions from 48,000,000 | `b6194096` | **Seed 48,001,361 fails** before its checker runs. Two drains took effect after their cancellations, which the schedule does not order, so its last restore was rightly refused. |
-| Seeds from 37,000,000, which pause single loops | `b6194096` | **Seed 37,000,362 fails.** Two of three clocks had jumped, the cluster time was an hour behind, and a key was refused as ahead. That is documented, but the run excuses it only in its own phase of wrong clocks. |
-
-Neither of those two runs has been corrected yet. Two further observations: a graceful stop on a full disk waits until its timeout, and then leaves the recovery to the WAL. And `/ready` fails for a moment whenever a table is created.
+| 2,000 seeds from 37,000,000, which pause single loops | `b6194096` | **Seed 37,000,362 fails.** Two of three clocks had jumped, the cluster time was an hour behind, and a key was refused as ahead. That is documented, but the run excused it only in its own phase of wrong clocks. |
+| 1,000 seeds of upgrades from 71,000,000 | `b6194096` | All pass |
+| Promise check, seed 9107, 3 nodes, all faults, with transactions, row expiry and Kafka | `fcf96e22` | No violation; the highest lag was 35 s |
+Both failures were errors of the tests, which [have been corrected](eased-tests.md). Two further observations: a graceful stop on a full disk waits until its timeout, and then leaves the recovery to the WAL. And `/ready` fails for a moment whenever a table is created.
 The 90 reproductions were not repeated.
 
 ## The 90 reproductions of earlier bugs

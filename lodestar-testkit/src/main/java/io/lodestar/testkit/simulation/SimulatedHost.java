@@ -49,6 +49,10 @@ public final class SimulatedHost {
     clockOffsetMicros = TimeUnit.MICROSECONDS.convert(offset);
   }
 
+  public boolean isClockBehind() {
+    return clockOffsetMicros < 0;
+  }
+
   /** Makes each blocking task take between a quarter of {@code latency} and all of it. */
   public void setIoLatency(Duration latency) {
     maxIoNanos = Math.max(MIN_IO_NANOS, latency.toNanos());

@@ -38,6 +38,8 @@ import java.util.concurrent.CompletableFuture;
  * failed guards that a second evaluation would pass.
  */
 public final class KeyedLoad {
+  /** The time for nodes to compare their corrected clocks. */
+  public static final Duration CLOCK_RECOVERY_TIMEOUT = Duration.ofSeconds(3);
 
   private static final String TABLE_NAME = "keyed";
   private static final List<Integer> BUCKETS = List.of(0, 1);
@@ -110,7 +112,8 @@ public final class KeyedLoad {
    * Lets the pending attempts, and those that start within {@code duration}, be refused as ahead.
    */
   public void allowKeysAhead(Duration duration) {
-    clocksBehindEndNanos = simulation.getNanoTime() + duration.toNanos();
+    clocksBehindEndNanos =
+        Math.max(clocksBehindEndNanos, simulation.getNanoTime() + duration.toNanos());
   }
 
   /** Does what an operator does if new keys are refused after the clocks were ahead. */
@@ -134,6 +137,7 @@ public final class KeyedLoad {
     if (stopped) {
       return;
     }
+    sampleClocks();
     int newKey = addKey();
     int recentKey = Math.max(0, newKey - random.nextInt(8));
     for (int key : List.of(newKey, recentKey, random.nextInt(newKey + 1))) {
@@ -164,12 +168,23 @@ public final class KeyedLoad {
 
   /** Tells the bucket's explicit unknown outcome from a timeout. Other errors fail the run. */
   private boolean isLostKeyRefusal(Throwable failure, long startNanos) {
+    sampleClocks();
     if (startNanos < clocksBehindEndNanos && failure.toString().contains("over a minute ahead")) {
       return false;
     }
     RecordingClient.checkFailure(
         simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
     return unwrapFailure(failure).toString().contains("outcome of this idempotency key is unknown");
+  }
+
+  /** Overlapping faults of single clocks can put a majority behind, which then sets the time. */
+  private void sampleClocks() {
+    List<SimulatedNode> members =
+        cluster.getNodes().stream().filter(node -> !node.isRemoved()).toList();
+    long behindCount = members.stream().filter(node -> node.getHost().isClockBehind()).count();
+    if (2 * behindCount > members.size()) {
+      allowKeysAhead(CLOCK_RECOVERY_TIMEOUT);
+    }
   }
 
   private static Write createWrite(int key) {

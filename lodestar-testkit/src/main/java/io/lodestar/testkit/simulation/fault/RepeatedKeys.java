@@ -30,9 +30,6 @@ final class RepeatedKeys {
 
   private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(2);
 
-  /** The time for nodes to compare their corrected clocks. */
-  private static final Duration CLOCK_RECOVERY_TIMEOUT = Duration.ofSeconds(3);
-
   private static final List<FaultKind> EXTRA_FAULTS =
       List.of(
           FaultKind.PAUSE,
@@ -78,7 +75,7 @@ final class RepeatedKeys {
       setAllClockOffsets(offset);
     }
     if (offset.isNegative()) {
-      keyedLoad.allowKeysAhead(duration.plus(CLOCK_RECOVERY_TIMEOUT));
+      keyedLoad.allowKeysAhead(duration.plus(KeyedLoad.CLOCK_RECOVERY_TIMEOUT));
     }
     simulation.runFor(duration);
     setAllClockOffsets(Duration.ZERO);
