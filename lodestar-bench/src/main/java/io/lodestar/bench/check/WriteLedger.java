@@ -2,6 +2,7 @@ package io.lodestar.bench.check;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Ints;
 import io.lodestar.bench.generator.TableModel;
 import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
@@ -34,7 +35,7 @@ public final class WriteLedger {
 
   private record Window(int bucket, int index, long surplus) {}
 
-  private record Candidate(long writeDigest, long term) {}
+  private record Candidate(long writeDigest, long term, boolean hasWriteId) {}
 
   private final TableChecker checker;
   private final StoreTable store;
@@ -139,18 +140,17 @@ public final class WriteLedger {
         change -> {
           position.set(change.getOffset() + 1);
           boolean deleted = change.getType() == Change.Type.DELETE;
-          long digest =
-              Digests.digestColumns(
-                  change.getRow(),
-                  deleted
-                      ? keyColumns
-                      : StreamVerifier.getWriteKind(table, change).writtenColumns());
+          int[] writtenColumns =
+              deleted ? keyColumns : StreamVerifier.getWriteKind(table, change).writtenColumns();
+          long digest = Digests.digestColumns(change.getRow(), writtenColumns);
           if (change.getOffset() < endOffset && unknownWriteCounts.get(digest) > 0) {
-            Candidate candidate = new Candidate(digest, createTerm(digest, change.getOffset()));
-            if (deleted) {
-              candidates.addLast(candidate);
-            } else {
+            boolean hasWriteId = Ints.contains(writtenColumns, table.getWriteIdColumn());
+            var candidate =
+                new Candidate(digest, createTerm(digest, change.getOffset()), hasWriteId);
+            if (hasWriteId) {
               candidates.addFirst(candidate);
+            } else {
+              candidates.addLast(candidate);
             }
           }
         };
@@ -167,7 +167,11 @@ public final class WriteLedger {
     return List.copyOf(candidates);
   }
 
-  /** Searches for candidates whose terms add up to {@code surplus}, and uses up their writes. */
+  /**
+   * Searches for candidates whose terms add up to {@code surplus}, and consumes their unknown
+   * writes. At {@code MAX_SEARCH_STEPS} it consumes only those that match by write id, because the
+   * others may belong to a later window.
+   */
   private boolean selectCandidates(List<Candidate> candidates, long surplus) {
     // Iterative backtracking: a window can hold more candidates than the call stack.
     IntArrayList selected = new IntArrayList();
@@ -190,6 +194,13 @@ public final class WriteLedger {
         remainder += candidates.get(index).term();
       }
       index++;
+    }
+    if (remainder != 0) {
+      selected
+          .intStream()
+          .mapToObj(candidates::get)
+          .filter(candidate -> !candidate.hasWriteId())
+          .forEach(candidate -> unknownWriteCounts.addTo(candidate.writeDigest(), 1));
     }
     return remainder == 0;
   }
