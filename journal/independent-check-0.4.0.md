@@ -87,6 +87,7 @@ Only the mixed load's checker has been shown to fail on falsified records. The o
 | 2,000 seeds from 37,000,000, which pause single loops | `b6194096` | **Seed 37,000,362 fails.** Two of three clocks had jumped, the cluster time was an hour behind, and a key was refused as ahead. That is documented, but the run excused it only in its own phase of wrong clocks. |
 | 1,000 seeds of upgrades from 71,000,000 | `b6194096` | All pass |
 | Promise check, seed 9107, 3 nodes, all faults, with transactions, row expiry and Kafka | `fcf96e22` | No violation; the highest lag was 35 s |
+
 Both failures were errors of the tests, which [have been corrected](eased-tests.md). Two further observations: a graceful stop on a full disk waits until its timeout, and then leaves the recovery to the WAL. And `/ready` fails for a moment whenever a table is created.
 The 90 reproductions were not repeated.
 
