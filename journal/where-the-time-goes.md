@@ -209,3 +209,36 @@ The compiler still took 2.1 to 2.8 µs. The first build already had the [cheaper
 | And the [disk scheduler's accounting](thread-scheduling.md#why-background-work-became-overdue-beside-idle-cores), yields, row expiry, quotas and cluster versions | 10.6 | 24.6 | 6.2; 11.4 | 1.5 |
 
 Threads that the first change does not touch also took about 10% less in its run, so part of that step is the VM. The cycle's 0.3 µs is within the noise; its gain is latency.
+
+## Three nodes, with the shard cycle
+
+One run of 5 minutes after 100 s of warm-up, at 350,000 writes/s on 20 million keys, with 2 GiB of WAL retained and otherwise the shortened settings above. At most 0.05% was stolen, and there was no violation or failed request.
+It had 16 compacted files and 265 bases, but no index merge. The limit is still the estimated 1.4M writes/s, so this is four times slower.
+
+| p99 of each minute, ms | |
+|---|---|
+| Writes (limit 20) | 16.5, **20.4**, 16.8, **20.9**, 15.0 |
+| Lookups (limit 3) | 1.5, 1.7, 1.7, 1.6, 1.6 |
+| Delivery (limit 100) | 76, 74, 72, 71, 67 |
+
+| Mean ms | Client | Network | Queue | Round | Fsync | Peers | Apply | Confirmation | Reply |
+|---|---|---|---|---|---|---|---|---|---|
+| Typical write | 0.5 | 0.4 | 0.4 | 3.8 | 1.0 | 0.6 | 0.5 | | 0.4 |
+| Slowest 1% of writes | 0.8 | 0.7 | 1.0 | 6.7 | **12.8** | 1.4 | 1.6 | | 1.8 |
+| Typical lookup | 0.15 | 0.2 | | | | | | 0.3 | |
+| Slowest 1% of lookups | 0.7 | 1.1 | | | | | | 0.9 | |
+
+| Threads | Shards | Network | Streams | Tiering | WAL | Index flushes | History | The rest | All |
+|---|---|---|---|---|---|---|---|---|---|
+| CPU µs per write | 10.9 | 4.7 | 2.0 | 1.9 | 1.5 | 1.4 | 1.4 | 1.3 | 25.1 |
+| Cores waited for | 0.05 | 0.04 | 0.83 | 1.04 | 0.73 | 0.94 | 0.66 | 0.93 | 5.2 |
+
+A node computed on 2.9 cores, was idle on 0.9 and waited for the disk on 0.1. The disk was 56% busy at 293 MB/s. The three nodes' shards used 1.28, 1.30 and 1.26 cores, so no machine is the tail.
+
+**Why the last were last.** They waited for their fsync: in most periods of 5 s for 3 to 4 ms, but in four of the last 24 for 12 to 43 ms. At 340,000 writes/s with 1 GiB retained, the disk took as many bytes, two minutes missed too (26 and 27 ms), and one such wait was 141 ms.
+
+**A run at 400,000 writes/s collapsed.** Its VM lost 2.4% in the first minute, and a write took 32 µs. It carried 328,000 writes/s, 25 million requests timed out, and it did not recover in four quiet minutes.
+One node's shards used 1.74 cores against 1.5, so I suspect one saturated shard, but did not trace it. Another VM had carried 430,000 writes/s for 100 s at 22.8 µs, without bases, with a p99 of 34 ms for writes and 3.1 ms for lookups.
+
+**What stands in the way of 600,000.** The device stalls near 300 MB/s, and that rate would write 500. It also needs under 20 µs per write, and this takes 25.
+The largest item left is to encode each value once, and to keep it encoded in the log and the row cache, for an estimated 2 µs. Half of the network threads' time is in sends, on a loopback that charges them for the receiver too.
