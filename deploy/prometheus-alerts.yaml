@@ -1,4 +1,4 @@
-# Example alerting rules. docs/runbook.md says what to do about each.
+# Example alerting rules. docs/operations/runbook.md says what to do about each.
 # lodestar_problem has the same problems as the status page and "lodestar node list".
 groups:
   - name: lodestar

@@ -1,6 +1,6 @@
 # Records of earlier runs
 
-These are the full records behind figures that [the manual](../docs/performance.md) has replaced or gives in short. Unless a commit is named, they are from release 0.2.0 or shortly before it.
+These are the full records behind figures that [the manual](../docs/reference/performance.md) has replaced or gives in short. Unless a commit is named, they are from release 0.2.0 or shortly before it.
 
 ## Latency against rate
 
@@ -79,7 +79,7 @@ bin/lodestar bench workloads/fleet.yaml --server ... --server-cores 480 --proces
 ```
 
 Servers and clients had default settings, and the servers an 8 GiB heap. The data was memory-resident. Lookups and history are
-[checked on a sample](../docs/benchmark.md#several-machines).
+[checked on a sample](../docs/reference/benchmark.md#several-machines).
 
 For 15 minutes it acknowledged **1,500,000 writes/s and 300,000 lookups/s, with 40 readers, no failed request and no violation** in 1.35 billion
 writes. A server used 3.1 of its cores, 1.4 of them in the JVM, had about 290 connections, and sent 93 MB/s in 22,000 packets/s. Times are in milliseconds. The round trip
@@ -141,7 +141,7 @@ bin/lodestar bench workloads/memory.yaml --cores-per-node 0 --jvm-option=-Xmx2g 
   --override tables.1.weight=1 --override 'tables.0.history_queries=[]' --override lookups.per_write=0 --override readers.1.count=0
 ```
 
-The writes kept their rate and none failed, with a p99 of 47 to 860 ms per 5 s. The [streams yielded](../docs/streams.md#latency-and-memory), and fell 62 s behind. They yield
+The writes kept their rate and none failed, with a p99 of 47 to 860 ms per 5 s. The [streams yielded](../docs/guides/streams.md#latency-and-memory), and fell 62 s behind. They yield
 more than necessary: **the link was about 60% used.** The limit was then removed, and the readers were current within 15 s.
 
 ## 750 nodes of one core
@@ -198,7 +198,7 @@ In a failover, the controller's nodes have one core each.
 | | 250 nodes | 1,000 nodes |
 |---|---|---|
 | Metadata sent in total for the new table | 7.5 MB | 34 MB |
-| CPU time of the controller's leader for it; of a [partial node](../docs/formats/controller.md#complete-and-partial-nodes), with opening its replicas | 2.9 s; 50 ms | 6.3 s; 38 ms |
+| CPU time of the controller's leader for it; of a [partial node](../docs/reference/formats/controller.md#complete-and-partial-nodes), with opening its replicas | 2.9 s; 50 ms | 6.3 s; 38 ms |
 | The leader's cores for heartbeats, planning and tiering commits | 0.06 | 0.13, 0.14 |
 | From its power loss until every node has reported to the next | 2.5, 2.6 s | 3.3, 3.7 s |
 | The same with a third of the CPU speed; with a tenth of the nodes lost too | 2.6 s; 2.5 s | 2.7 s; 2.9 s |
@@ -218,7 +218,7 @@ at 6 nodes and 162 B/s at 120 (`bin/test -pl lodestar-testkit -am -Dtest=TieredO
 ## Compared with Apache Fluss
 
 Fluss 1.0-SNAPSHOT (commit 545c5539, JDK 17) and Lodestar ran in turn on the same 12 cores of a shared 32-core AMD EPYC VM, as 3 servers
-with 200 buckets of 3 replicas. `lodestar bench` drove both from 8 other cores, Fluss through [an adapter](../docs/benchmark.md#other-stores)
+with 200 buckets of 3 replicas. `lodestar bench` drove both from 8 other cores, Fluss through [an adapter](../docs/reference/benchmark.md#other-stores)
 that is not in this repository. Each run follows a preload.
 
 | Closed loop, 133 B rows, Zipf 0.99 | Fluss | Lodestar | Ratio of medians | Target |
@@ -353,7 +353,7 @@ reader, `tiering.interval=7s` and a warm-up of 15 s:
 | 2 | 3.1–4.3 ms | 2.3–4.1 ms |
 | 3 | 2.2–4.5 ms | 2.5–4.7 ms |
 
-The difference is within the noise, but the limit of 3 ms was missed in these short runs with and without backfills. In [the main job](../docs/performance.md#the-main-job)
+The difference is within the noise, but the limit of 3 ms was missed in these short runs with and without backfills. In [the main job](../docs/reference/performance.md#the-main-job)
 at 100,000 writes/s, lookups beside four backfills met their limits in every minute.
 
 ## Cold reads and scans
@@ -418,7 +418,7 @@ bin/maven -Dquick -pl lodestar-parquet -am test -Dtest='HistoryBenchmark#*Slow*'
 ## Readers that fall behind
 
 In the [fault runs](#stalls-during-faults) at 200,000 writes/s, 35 live readers stopped for 10 s, as in `workloads/reader-lag.yaml`. The limit for their catch-up is 15 s.
-Readers that are further behind than the [stream cache](../docs/streams.md#latency-and-memory) reaches are slower.
+Readers that are further behind than the [stream cache](../docs/guides/streams.md#latency-and-memory) reaches are slower.
 
 | Stolen CPU time | Current after | Write p99, ms: during the pause; during the catch-up | Lookup p99, ms |
 |---|---|---|---|

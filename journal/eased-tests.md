@@ -59,7 +59,7 @@ A tester (a model) that wrote none of these changes compared each deleted case w
 | `UnionRowsTest` | The sink no longer stores a union's rows | `PlanAdmissionIT` refuses the settings that replay or lose retractions, `UnsafeOptionsIT` the edited jobs, and `RetractionIT` runs the reordered updates | As strict, for fewer admitted plans |
 | `MonotonicityTest` | Every filter on the metadata of updates is refused | `UnsafeOptionsIT.queryThatDependsOnMetadataIsRefused` and `boundOnMetadataOrJoinOfMetadataIsRefused` | As strict, for fewer admitted plans |
 | `RecoveryIT` | Savepoints from before 0.3.0, and unions without aligned checkpoints, are refused | The same test asserts each refusal, and resumes savepoints of 0.3.0 | Cases that resumed now assert a refusal. The case with an added column accepts the sink's refusal as well as the source's; it still resumes with the earlier columns and checks the result. |
-| `SourceIT` | The option `scan.watermark-pushdown` is gone | The three cases with idle subtasks pass, and one of them was an expected failure | **One case is weaker.** A drain beside an idle subtask still undercounts the last window. The expected failure became a [documented limit](../docs/flink.md), which `EngineBehaviorIT` shows with Flink's own source. |
+| `SourceIT` | The option `scan.watermark-pushdown` is gone | The three cases with idle subtasks pass, and one of them was an expected failure | **One case is weaker.** A drain beside an idle subtask still undercounts the last window. The expected failure became a [documented limit](../docs/guides/flink.md), which `EngineBehaviorIT` shows with Flink's own source. |
 
 ## Changed fault tests, and their independent review
 

@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 The machines are VMs whose network is a user-space tunnel, and whose processors differ by up to a factor of two. A VM's limit includes its
-hypervisor's work, so a one-core VM has about 0.8 cores. Each row is one run. The final figures are in [performance](../docs/performance.md#a-fleet).
+hypervisor's work, so a one-core VM has about 0.8 cores. Each row is one run. The final figures are in [performance](../docs/reference/performance.md#a-fleet).
 
 ## Rehearsals: 6 servers of 4 cores, a tenth of the fleet's load
 

@@ -16,7 +16,7 @@ grow with the history.
 | Time-ordered segments with a cumulative frontier each | Built. Offsets and timestamps grow with the commit order in every bucket, so one binary search serves both. |
 
 A segment is also one Iceberg manifest, so one size-tiered merge bounds both. Simulated 2 PB (the
-command and all figures are in `docs/performance.md`): 243 segments, a head of 111 KB, and a seek in
+command and all figures are in `docs/reference/performance.md`): 243 segments, a head of 111 KB, and a seek in
 15 or 16 requests.
 
 Day partitioning came from Iceberg's side. Its manifest list has bounds only for partition values, so

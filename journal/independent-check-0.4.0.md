@@ -107,7 +107,7 @@ They ran on `9b801fff`. All harnesses first got the documented step `cluster ini
 | `purge-during-backup` | It waits for a deletion, which the fix delays | Passes without that wait |
 | `foreign-restore-loses-history` | It waits for a deletion, which the fix prevents | Passes without that wait |
 | `lease-with-stopped-clock` | The setting `lease` was removed | There is none |
-| `failed-condition-applies-after-loss` | It [still happens](../docs/fault-model.md#declaring-a-node-lost) | The plan of a declared loss now lists the change |
+| `failed-condition-applies-after-loss` | It [still happens](../docs/concepts/fault-model.md#declaring-a-node-lost) | The plan of a declared loss now lists the change |
 
 ## Replaced tests
 

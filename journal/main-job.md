@@ -1,6 +1,6 @@
 # Toward 600,000 writes/s on 12 cores
 
-The target is missed: the limits hold for 20 s at 250,000 writes/s, and writes queue from 300,000. `docs/performance.md` has the current figures. This file has the
+The target is missed: the limits hold for 20 s at 250,000 writes/s, and writes queue from 300,000. `docs/reference/performance.md` has the current figures. This file has the
 servers' first steps, and [a shard's loop](loop-slices.md) the later ones; the index, tiering, stream frames and the generator have their own.
 
 ## What the profiles said

@@ -1,7 +1,7 @@
 # Rolling upgrades
 
 Nodes and clients of different releases refused each other, so every upgrade stopped all nodes and all jobs at once.
-[Compatibility](../docs/compatibility.md) has the rules that replace this, and [the controller's format](../docs/formats/controller.md#cluster-version) the protocol.
+[Compatibility](../docs/reference/compatibility.md) has the rules that replace this, and [the controller's format](../docs/reference/formats/controller.md#cluster-version) the protocol.
 
 ## A rollback that races with the finalization
 

@@ -29,7 +29,7 @@ snapshot that a cut of the log there would store. The price is that a replica wh
 
 ## The choice
 
-Bulk bytes wait in the node until earlier ones are acknowledged. [The architecture](../docs/architecture.md#the-network) has the rules. The window is the best recent rate times a round trip and 2 ms, so the queue
+Bulk bytes wait in the node until earlier ones are acknowledged. [The architecture](../docs/concepts/architecture.md#the-network) has the rules. The window is the best recent rate times a round trip and 2 ms, so the queue
 is bounded by time, and no state outlasts a second or two. It still estimates two quantities, because a fixed window is either too small for 10 Gbit/s or a queue of seconds at 100 Mbit/s.
 
 The earlier entry rejected a window, because it could not go below one block, and because a reader's acknowledgments include its CPU time. Both objections fall if the send queue releases parts of a frame, and if

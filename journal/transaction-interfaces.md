@@ -1,6 +1,6 @@
 # Transactions in the client, over HTTP and in the checks
 
-The [protocol](../docs/formats/transactions.md) is specified elsewhere. This entry covers what users call, and what testing it from outside found.
+The [protocol](../docs/reference/formats/transactions.md) is specified elsewhere. This entry covers what users call, and what testing it from outside found.
 
 ## A transaction is a write with an idempotency key
 

@@ -2,7 +2,7 @@
 
 **Problem.** A checkout decrements 15 rows in different buckets and inserts an order. It needed a saga, which leaks stock when its service crashes.
 The goals were 10,000 checkouts/s on 12 cores at a p99 of 60 ms, half of that with one product in every basket, and no cost for tables without transactions.
-[The protocol](../docs/formats/transactions.md) describes the result. A discrete-event model came first; it had no Raft, admission, offsets or declared losses, and most decisions below concern those.
+[The protocol](../docs/reference/formats/transactions.md) describes the result. A discrete-event model came first; it had no Raft, admission, offsets or declared losses, and most decisions below concern those.
 
 ## Decisions
 
@@ -57,7 +57,7 @@ What remains is five messages and three records per part, each of which meets co
 ## Latency
 
 One run on a quiet machine, with 20 million keys on disk, sustained 10,000 checkouts/s at a p50 of 44 ms. **Its p99 of 64 to 101 ms missed the target.** A checkout took 711 µs of CPU, 454 µs of it on the shards, which were 76% busy.
-That run predates the change below. [Benchmark](../docs/benchmark.md) has the workloads.
+That run predates the change below. [Benchmark](../docs/reference/benchmark.md) has the workloads.
 
 The client waits for three commits in sequence: the prepares, the decision and the resolutions. Each waits for a [round](rounds.md) of up to 8 ms, and two of them for the slowest of 15 buckets.
 The network thread also kept a transaction until the coordinator's next round, like any write, although its first step logs nothing. A frame that begins with a transaction now wakes the shard.

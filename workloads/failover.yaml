@@ -1,4 +1,4 @@
-# The reference workload at a low rate, for repeated trials of one fault. docs/fault-model.md has
+# The reference workload at a low rate, for repeated trials of one fault. docs/concepts/fault-model.md has
 # the command that adds the faults. Fixed bucket counts make --keys scale the size of each index.
 extends: faults.yaml
 name: failover

@@ -1,5 +1,5 @@
 # The reference workload on 3 nodes of 4 cores, with 20 million keys that fit in memory.
-# The other profiles extend this file. docs/benchmark.md describes the fields.
+# The other profiles extend this file. docs/reference/benchmark.md describes the fields.
 name: memory
 warmup: 90s
 duration: 10m

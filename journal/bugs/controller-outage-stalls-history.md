@@ -13,4 +13,4 @@ Status: reclassified as inherent; it is in the fault model.
 
 ## Outcome
 
-P4 bounds the lag only while the controller has a majority, and the [fault model](../../docs/fault-model.md) has the argument. `OpenBugScenarioTest.historyWaitsForControllerMajorityAndThenCatchesUp` tests that nothing is published meanwhile, and everything within 30 s afterwards.
+P4 bounds the lag only while the controller has a majority, and the [fault model](../../docs/concepts/fault-model.md) has the argument. `OpenBugScenarioTest.historyWaitsForControllerMajorityAndThenCatchesUp` tests that nothing is published meanwhile, and everything within 30 s afterwards.

@@ -22,6 +22,6 @@ The same follows [a stall of 10 s](paused-majority-expires-keys.md) with a gap i
 
 **Untried.** Doubling only a bucket's own limit would cover one outage where its shard has spare memory and WAL. It enlarges snapshots, whose size is limited too.
 
-Keep the keyed load below half of the [limits](../../docs/limits.md), with more buckets or memory, or a shorter `session.timeout`.
+Keep the keyed load below half of the [limits](../../docs/reference/limits.md), with more buckets or memory, or a shorter `session.timeout`.
 
 **Test.** `ExpiryScenarioTest.loadWithinKeyLimitContinuesAfterOutage` is expected to fail.

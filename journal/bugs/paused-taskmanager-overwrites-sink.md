@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Nothing fenced an earlier attempt, which writes until it learns of its cancellation.
 
-**Fix.** Each write carries a [token](../../docs/formats/bucket.md#writers), and the bucket's leader rejects all but the current ones (`WriterFence`). The tokens are part of the log and of the bucket's state.
+**Fix.** Each write carries a [token](../../docs/reference/formats/bucket.md#writers), and the bucket's leader rejects all but the current ones (`WriterFence`). The tokens are part of the log and of the bucket's state.
 
 | Part of the token | Source | Purpose |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""Verifies the checksums of a Lodestar Parquet file (docs/formats/parquet.md).
+"""Verifies the checksums of a Lodestar Parquet file (docs/reference/formats/parquet.md).
 
 Parquet's own page checksums would leave the footer and the page headers unverified.
 """

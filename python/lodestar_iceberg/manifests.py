@@ -1,4 +1,4 @@
-"""Verifies the checksums of manifests and manifest lists (docs/formats/history.md)."""
+"""Verifies the checksums of manifests and manifest lists (docs/reference/formats/history.md)."""
 
 import io
 import zlib

@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Times one subtask of each part of the connector against one thread of the Java client, on three
  * local nodes. Flink's times include the job's start. It is not part of the test suite; see {@code
- * docs/performance.md} for its command.
+ * docs/reference/performance.md} for its command.
  */
 class FlinkBenchmark {
   private static final int ROW_COUNT = 2_000_000;

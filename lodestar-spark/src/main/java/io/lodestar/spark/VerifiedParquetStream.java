@@ -22,7 +22,7 @@ import org.apache.parquet.format.Util;
 
 /**
  * Returns the bytes of a Parquet file's footer and column chunks, each only after its checksum has
- * been verified (docs/formats/parquet.md). It buffers the footer and one chunk.
+ * been verified (docs/reference/formats/parquet.md). It buffers the footer and one chunk.
  */
 final class VerifiedParquetStream extends SeekableInputStream {
   /** The footer's length and the magic number. */

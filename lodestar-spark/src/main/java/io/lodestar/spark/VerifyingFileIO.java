@@ -14,7 +14,7 @@ import org.apache.iceberg.io.SeekableInputStream;
 public final class VerifyingFileIO extends ResolvingFileIO {
   private static final long serialVersionUID = 1;
 
-  /** Precedes the checksum of an Avro file (docs/formats/history.md). */
+  /** Precedes the checksum of an Avro file (docs/reference/formats/history.md). */
   private static final String AVRO_PREFIX = "Obj\001\002\034lodestar.crc32\020";
 
   private static final int AVRO_CONTENT_OFFSET = AVRO_PREFIX.length() + 2 * Integer.BYTES;

@@ -1,2 +1,2 @@
-/** Reads Lodestar's Iceberg catalog in Spark; see docs/iceberg.md. */
+/** Reads Lodestar's Iceberg catalog in Spark; see docs/guides/iceberg.md. */
 package io.lodestar.spark;

@@ -1,6 +1,6 @@
 package io.lodestar.bench.check;
 
-/** The promises of {@code docs/guarantees.md}. */
+/** The promises of {@code docs/concepts/guarantees.md}. */
 public enum Promise {
   /** An acknowledged write is never lost. */
   P1,

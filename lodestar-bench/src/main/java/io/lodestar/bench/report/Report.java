@@ -20,7 +20,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run as one JSON object. {@code docs/benchmark.md} describes its fields. */
+/**
+ * The result of a run as one JSON object. {@code docs/reference/benchmark.md} describes its fields.
+ */
 public final class Report {
   private static final int FORMAT_VERSION = 2;
   private static final int STALL_PROFILE_STEP_COUNT = 50;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A validated workload. {@code docs/benchmark.md} describes each field. */
+/** A validated workload. {@code docs/reference/benchmark.md} describes each field. */
 public record Workload(
     String name,
     Duration warmup,

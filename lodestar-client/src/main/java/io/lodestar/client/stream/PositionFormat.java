@@ -16,8 +16,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The text form of a {@link TablePosition}, which docs/formats/stream.md specifies. The table and
- * the epochs are elements of their own, so replacing a {@code BUCKET:OFFSET} element keeps them.
+ * The text form of a {@link TablePosition}, which docs/reference/formats/stream.md specifies. The
+ * table and the epochs are elements of their own, so replacing a {@code BUCKET:OFFSET} element
+ * keeps them.
  */
 final class PositionFormat {
   private static final Pattern ELEMENT =

@@ -5,7 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
  * Computes the signed number by which the key index orders a bucket's rows, and in whose order a
- * bulk load sends them. docs/formats/index.md defines it.
+ * bulk load sends them. docs/reference/formats/index.md defines it.
  */
 public final class SortKeys {
   /** Selects the half that depends on the whole key. The other depends only on the bucket key. */

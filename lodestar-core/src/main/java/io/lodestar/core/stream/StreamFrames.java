@@ -16,7 +16,8 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The control frames of a stream connection. {@code docs/formats/stream.md} describes the exchange.
+ * The control frames of a stream connection. {@code docs/reference/formats/stream.md} describes the
+ * exchange.
  */
 public final class StreamFrames {
   public static final int VERSION = 4;

@@ -10,7 +10,7 @@ public record Release(String name, int minVersion, int maxVersion) {
   /** The cluster version of release 0.4.0. Data of earlier releases counts as this version. */
   public static final int FIRST_VERSION = 1;
 
-  /** This build. See docs/compatibility.md before changing its range. */
+  /** This build. See docs/reference/compatibility.md before changing its range. */
   public static final Release CURRENT = new Release("0.4.0", 1, 1);
 
   public Release {

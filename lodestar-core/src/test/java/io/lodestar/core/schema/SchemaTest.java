@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SchemaTest {
   /**
-   * The test vectors of docs/formats/rows.md. Changing one would move stored rows to other buckets.
+   * The test vectors of docs/reference/formats/rows.md. Changing one would move stored rows to
+   * other buckets.
    */
   @ParameterizedTest
   @CsvSource(

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Times lookups and restarts of one replica whose index has 50 GB, on a node with 4 cores and a 4
  * GiB heap that bypasses the page cache. It is not part of the test suite; see {@code
- * docs/performance.md} for its command.
+ * docs/reference/performance.md} for its command.
  */
 class LargeReplicaBenchmark {
   private static final Schema SCHEMA =

@@ -47,7 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times the Java client against three local nodes. It is not part of the test suite; see {@code
- * docs/performance.md} for its command.
+ * docs/reference/performance.md} for its command.
  */
 class ClientBenchmark {
   private static final Schema SCHEMA = Schema.parse("id BIGINT, value BYTES", "id");

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Sells one item with idempotency keys, on one bucket of three local nodes. Some writes repeat a
  * recent key and must get its result, and the stock must show each key once. It is not part of the
- * test suite; docs/performance.md has its command.
+ * test suite; docs/reference/performance.md has its command.
  */
 class FlashSaleBenchmark {
   private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 25_000);

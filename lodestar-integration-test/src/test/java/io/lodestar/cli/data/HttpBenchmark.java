@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Times lookups over HTTP against lookups through the Java client, on three local nodes that also
  * take writes. Each thread alternates between the two, so that both meet the same conditions. It is
- * not part of the test suite; see {@code docs/performance.md} for its command.
+ * not part of the test suite; see {@code docs/reference/performance.md} for its command.
  */
 class HttpBenchmark {
   private static final int KEY_COUNT = 200_000;

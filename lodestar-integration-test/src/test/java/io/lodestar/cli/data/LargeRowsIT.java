@@ -40,8 +40,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Takes incompressible rows that are larger in total than the heap, on many buckets, through every
- * part of three nodes. {@code -DlargeRows.fullSize=true} selects the sizes of docs/limits.md, and
- * the default collector.
+ * part of three nodes. {@code -DlargeRows.fullSize=true} selects the sizes of
+ * docs/reference/limits.md, and the default collector.
  */
 @Timeout(600)
 class LargeRowsIT {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Times one stream that reads a table's whole cold history from a running cluster. It is not part
- * of the test suite; see {@code docs/performance.md} for its command.
+ * of the test suite; see {@code docs/reference/performance.md} for its command.
  */
 class ColdReadBenchmark {
   private static final int ROUND_COUNT = 4;

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Overloads one node whose index is far larger than its memory, with a timeout of 2 s. It is not
- * part of the test suite; see {@code docs/performance.md} for its command.
+ * part of the test suite; see {@code docs/reference/performance.md} for its command.
  */
 class OverloadBenchmark {
   private static final long KEY_COUNT = Long.getLong("keyCount", 30_000_000);

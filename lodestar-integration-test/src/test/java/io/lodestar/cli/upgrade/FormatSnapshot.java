@@ -35,7 +35,7 @@ final class FormatSnapshot {
     }
     throw new AssertionError(
         isReleased()
-            ? "The formats of cluster version %d are released, and cannot change. Raise the versions of Release.CURRENT, and write the new format only once its version is active; see docs/compatibility.md.%s"
+            ? "The formats of cluster version %d are released, and cannot change. Raise the versions of Release.CURRENT, and write the new format only once its version is active; see docs/reference/compatibility.md.%s"
                 .formatted(release.maxVersion(), difference)
             : "The formats of the unreleased cluster version %d have changed. If that is intended, run bin/update-formats.%s"
                 .formatted(release.maxVersion(), difference));

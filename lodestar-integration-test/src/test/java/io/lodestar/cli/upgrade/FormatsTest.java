@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A format changes only with a new cluster version. {@code docs/compatibility.md} has the rules.
+ * A format changes only with a new cluster version. {@code docs/reference/compatibility.md} has the
+ * rules.
  */
 class FormatsTest {
   private static final Release FIRST = new Release("1.0.0", 1, 1);

@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 
-/** Values, filters and offsets as docs/cli.md spells them. */
+/** Values, filters and offsets as docs/reference/cli.md spells them. */
 public final class TextFormat {
   private TextFormat() {}
 

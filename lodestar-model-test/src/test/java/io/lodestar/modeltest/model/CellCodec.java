@@ -12,7 +12,7 @@ import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.UUID;
 
-/** The cell encoding of docs/formats/rows.md. */
+/** The cell encoding of docs/reference/formats/rows.md. */
 public final class CellCodec {
   private static final int MAX_LONG_PRECISION = 18;
   private static final int WIDE_BYTES = 16;

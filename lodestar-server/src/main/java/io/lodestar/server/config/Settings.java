@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 
-/** Every server setting. {@code docs/configuration.md} is generated from this class. */
+/** Every server setting. {@code docs/reference/configuration.md} is generated from this class. */
 public final class Settings {
   private static final SortedMap<String, Setting<?>> ALL = new TreeMap<>();
 
@@ -150,7 +150,7 @@ public final class Settings {
             long heapBytes = config.getMachine().heapBytes();
             return Math.max(heapBytes / 4, heapBytes / 4 * 3 - (128 << 20));
           },
-          "The heap for the index, requests, caches and scans, which [share it by priority](deployment.md#memory).");
+          "The heap for the index, requests, caches and scans, which [share it by priority](../operations/deployment.md#memory).");
 
   public static final Setting<Boolean> SHARDS_PINNED =
       define(
@@ -279,7 +279,7 @@ public final class Settings {
           "balance.slow-node-delay",
           ofDuration("1ms"),
           "10ms",
-          "The mean round trip below which this node never finds a peer [slow](operations.md#slow-nodes). Raise it if some nodes are that far from the others.");
+          "The mean round trip below which this node never finds a peer [slow](../operations/cluster.md#slow-nodes). Raise it if some nodes are that far from the others.");
 
   // WAL
 

@@ -12,7 +12,7 @@ import io.lodestar.core.stream.ReaderRpcs.Offsets;
 import java.util.TreeMap;
 
 /**
- * A logged edit of a named reader. docs/formats/stream.md has the encoding.
+ * A logged edit of a named reader. docs/reference/formats/stream.md has the encoding.
  *
  * @param generation before format version 4, the registry's version that the caller had seen
  */

@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated offsets and generations of named readers. docs/formats/stream.md has the encoding.
+ * The replicated offsets and generations of named readers. docs/reference/formats/stream.md has the
+ * encoding.
  */
 final class ReaderState {
   /** Bounds the snapshot, which the controller holds in memory and in its log. */

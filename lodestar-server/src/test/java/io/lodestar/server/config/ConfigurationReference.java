@@ -1,6 +1,6 @@
 package io.lodestar.server.config;
 
-/** Renders {@link Settings} as the table in {@code docs/configuration.md}. */
+/** Renders {@link Settings} as the table in {@code docs/reference/configuration.md}. */
 public final class ConfigurationReference {
   private ConfigurationReference() {}
 

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures three one-shard hosts in one process, with real sockets and fsyncs, at a fixed rate of
- * small entries. It is not part of the test run; see docs/performance.md.
+ * small entries. It is not part of the test run; see docs/reference/performance.md.
  */
 class ReplicationBenchmark {
   private static final int SERVER_COUNT = 3;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The {@link Wal} on a {@link Disk}. {@code docs/formats/wal.md} specifies its files. */
+/** The {@link Wal} on a {@link Disk}. {@code docs/reference/formats/wal.md} specifies its files. */
 public final class SharedWal implements Wal {
   private static final Logger LOG = LoggerFactory.getLogger(SharedWal.class);
   private static final int READ_THREAD_COUNT = 2;

@@ -31,7 +31,7 @@ import org.HdrHistogram.Histogram;
 /**
  * Drives one shard's index open-loop with Zipf 0.75 puts and reads of rows that average 200 bytes,
  * whose hot set changes every minute, and checks every read. It loads the directory first if that
- * is empty. See docs/performance.md for the properties.
+ * is empty. See docs/reference/performance.md for the properties.
  */
 final class IndexBenchmark implements BucketIndex.Listener {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

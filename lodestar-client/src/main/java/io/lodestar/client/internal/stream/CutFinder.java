@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds a cut: a position in each of some tables that has every transaction whole or not at all,
- * and every write that was acknowledged before the call. See docs/formats/transactions.md.
+ * and every write that was acknowledged before the call. See
+ * docs/reference/formats/transactions.md.
  */
 public final class CutFinder {
   /**

@@ -43,11 +43,11 @@ import java.util.zip.CRC32C;
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
  *      WRITER_TOKEN, WRITER_CHANGES, WRITER_CHECKPOINT  a {@code WriterRecord}
  *      AGE, AGE_RESET  see {@code AgeLog}
- *      PREPARE to DISMISSAL  see docs/formats/transactions.md
+ *      PREPARE to DISMISSAL  see docs/reference/formats/transactions.md
  * </pre>
  *
- * Only entries up to format version 5 have the kinds named LEGACY, which docs/formats/bucket.md
- * lists.
+ * Only entries up to format version 5 have the kinds named LEGACY, which
+ * docs/reference/formats/bucket.md lists.
  */
 public final class Entries {
   static final int FORMAT_VERSION = 6;

@@ -1,4 +1,5 @@
 /**
- * A bucket's roles in transactions: coordinator and participant. See docs/formats/transactions.md.
+ * A bucket's roles in transactions: coordinator and participant. See
+ * docs/reference/formats/transactions.md.
  */
 package io.lodestar.server.bucket.transaction;

@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows "Confirm a disk" and "Declare a node lost" in {@code docs/runbook.md}. It knows which
- * machines are destroyed, and learns everything else from the status, as {@code lodestar node list}
- * shows it.
+ * Follows "Confirm a disk" and "Declare a node lost" in {@code docs/operations/runbook.md}. It
+ * knows which machines are destroyed, and learns everything else from the status, as {@code
+ * lodestar node list} shows it.
  */
 final class Operator {
   private static final Logger logger = LoggerFactory.getLogger(Operator.class);
