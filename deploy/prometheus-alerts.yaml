@@ -90,7 +90,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "History finds no cut of table {{ $labels.table }}; 'lodestar cluster status' has the cause."
+          summary: "History finds no cut of table {{ $labels.table }}; 'lodestar node list' has the cause."
 
       - alert: LodestarRestoreFailing
         expr: max by (table) (lodestar_problem{kind="restore_failing"}) > 0

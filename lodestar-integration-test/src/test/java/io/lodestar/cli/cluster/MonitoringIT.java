@@ -19,12 +19,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MonitoringIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Pattern METRIC_NAME = Pattern.compile("(lodestar|process|jvm)_\\w+");
 
   @TempDir Path directory;
 
@@ -63,14 +65,8 @@ class MonitoringIT {
       assertThat(sumValues(lines, "lodestar_history_lag_seconds{table=\"stock\"}")).isPositive();
       assertThat(sumValues(lines, "lodestar_buckets{health=\"healthy\",table=\"stock\"}"))
           .isEqualTo(6);
-      Pattern.compile("lodestar_\\w+")
-          .matcher(Files.readString(Path.of("../deploy/prometheus-alerts.yaml")))
-          .results()
-          .forEach(
-              name ->
-                  assertThat(lines)
-                      .as(name.group())
-                      .anyMatch(line -> line.matches(name.group() + "[ {].*")));
+      assertMetricsAreExported("prometheus-alerts.yaml", lines);
+      assertMetricsAreExported("grafana-dashboard.json", lines);
       LocalNode survivor = cluster.processes.getNode(3);
       assertThat(fetchPath(survivor, "/ready").statusCode()).isEqualTo(200);
 
@@ -132,6 +128,21 @@ class MonitoringIT {
       Polling.waitUntil(
           "node 3 is ready again", TIMEOUT, () -> fetchPath(node, "/ready").statusCode() == 200);
     }
+  }
+
+  /** Asserts that the scraped lines have a series of each metric in a file of {@code deploy/}. */
+  private static void assertMetricsAreExported(String fileName, List<String> lines)
+      throws IOException {
+    List<String> queriedNames =
+        METRIC_NAME
+            .matcher(Files.readString(Path.of("../deploy", fileName)))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+    assertThat(queriedNames)
+        .as("the metrics in %s", fileName)
+        .isNotEmpty()
+        .isSubsetOf(lines.stream().map(line -> line.split("[ {]", 2)[0]).distinct().toList());
   }
 
   private static List<String> scrapeNodes(ClusterFixture cluster) {
