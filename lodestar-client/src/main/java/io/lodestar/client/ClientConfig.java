@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param priority the priority of all writes and lookups of the client
  * @param rack the {@code rack} setting of the nodes nearest to this client, whose replicas then
  *     serve its streams; empty to read from the leaders
+ * @param leadershipProof how leaders are confirmed for the client's key lookups
  */
 public record ClientConfig(
     List<Address> servers,
@@ -39,7 +40,8 @@ public record ClientConfig(
     Duration writeCoalescingInterval,
     boolean waitsForBuffer,
     Priority priority,
-    String rack) {
+    String rack,
+    LeadershipProof leadershipProof) {
   private static final int MIN_BUFFER_BYTES = 2 * Limits.MAX_OPERATION_BYTES;
 
   public ClientConfig {
@@ -87,7 +89,8 @@ public record ClientConfig(
         Duration.ofNanos(250_000),
         true,
         Priority.NORMAL,
-        "");
+        "",
+        LeadershipProof.READ_INDEX);
   }
 
   public ClientConfig withCredentialsDirectory(@Nullable Path directory) {
@@ -100,7 +103,8 @@ public record ClientConfig(
         writeCoalescingInterval,
         waitsForBuffer,
         priority,
-        rack);
+        rack,
+        leadershipProof);
   }
 
   public ClientConfig withRequestTimeout(Duration timeout) {
@@ -113,7 +117,8 @@ public record ClientConfig(
         writeCoalescingInterval,
         waitsForBuffer,
         priority,
-        rack);
+        rack,
+        leadershipProof);
   }
 
   public ClientConfig withBufferBytes(int byteCount) {
@@ -126,7 +131,8 @@ public record ClientConfig(
         writeCoalescingInterval,
         waitsForBuffer,
         priority,
-        rack);
+        rack,
+        leadershipProof);
   }
 
   public ClientConfig withMaxRowsPerRequest(int rowCount) {
@@ -139,7 +145,8 @@ public record ClientConfig(
         writeCoalescingInterval,
         waitsForBuffer,
         priority,
-        rack);
+        rack,
+        leadershipProof);
   }
 
   public ClientConfig withWriteCoalescingInterval(Duration interval) {
@@ -152,7 +159,8 @@ public record ClientConfig(
         interval,
         waitsForBuffer,
         priority,
-        rack);
+        rack,
+        leadershipProof);
   }
 
   public ClientConfig withWaitsForBuffer(boolean waits) {
@@ -165,7 +173,8 @@ public record ClientConfig(
         writeCoalescingInterval,
         waits,
         priority,
-        rack);
+        rack,
+        leadershipProof);
   }
 
   public ClientConfig withPriority(Priority newPriority) {
@@ -178,7 +187,8 @@ public record ClientConfig(
         writeCoalescingInterval,
         waitsForBuffer,
         newPriority,
-        rack);
+        rack,
+        leadershipProof);
   }
 
   public ClientConfig withRack(String name) {
@@ -191,7 +201,22 @@ public record ClientConfig(
         writeCoalescingInterval,
         waitsForBuffer,
         priority,
-        name);
+        name,
+        leadershipProof);
+  }
+
+  public ClientConfig withLeadershipProof(LeadershipProof proof) {
+    return new ClientConfig(
+        servers,
+        credentialsDirectory,
+        requestTimeout,
+        bufferBytes,
+        maxRowsPerRequest,
+        writeCoalescingInterval,
+        waitsForBuffer,
+        priority,
+        rack,
+        proof);
   }
 
   /** Loads the credentials, for an environment that several clients share. */

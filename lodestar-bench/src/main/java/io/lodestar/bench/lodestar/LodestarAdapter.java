@@ -6,6 +6,7 @@ import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.TableDefinition;
 import io.lodestar.client.ClientConfig;
+import io.lodestar.client.LeadershipProof;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.TableSpec;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,6 +76,8 @@ public final class LodestarAdapter implements StoreAdapter {
       config =
           switch (option.getKey()) {
             case "credentials" -> config.withCredentialsDirectory(Path.of(value));
+            case "leadership_proof" ->
+                config.withLeadershipProof(LeadershipProof.valueOf(value.toUpperCase(Locale.ROOT)));
             case "priority" -> config.withPriority(Priority.parse(value));
             case "rack" -> config.withRack(value);
             case "request_timeout" -> config.withRequestTimeout(Units.parseDuration(value));
@@ -83,7 +87,7 @@ public final class LodestarAdapter implements StoreAdapter {
                 throw new IllegalArgumentException(
                     "unknown client option '"
                         + option.getKey()
-                        + "'; expected credentials, priority, request_timeout or write_coalescing_interval");
+                        + "'; expected credentials, leadership_proof, priority, rack, request_timeout or write_coalescing_interval");
           };
     }
     return config;

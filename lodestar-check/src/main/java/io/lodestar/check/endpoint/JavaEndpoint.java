@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.Assignment;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Guard;
+import io.lodestar.client.LeadershipProof;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
@@ -49,12 +50,15 @@ public final class JavaEndpoint implements Endpoint {
       String tableName,
       Schema schema,
       Duration requestTimeout,
+      LeadershipProof leadershipProof,
       int maxOpenAttemptCount) {
     this.name = name;
     this.schema = schema;
     client =
         Lodestar.connectToCluster(
-            ClientCredentials.createConfig(servers).withRequestTimeout(requestTimeout));
+            ClientCredentials.createConfig(servers)
+                .withRequestTimeout(requestTimeout)
+                .withLeadershipProof(leadershipProof));
     try {
       table = openTable(client, tableName, maxOpenAttemptCount);
     } catch (RuntimeException e) {

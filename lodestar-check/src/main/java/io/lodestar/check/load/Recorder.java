@@ -12,6 +12,7 @@ import io.lodestar.check.endpoint.HttpApiEndpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
 import io.lodestar.check.endpoint.KafkaChangeSource;
 import io.lodestar.check.endpoint.UnavailableException;
+import io.lodestar.client.LeadershipProof;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Column;
@@ -102,7 +103,13 @@ public final class Recorder implements AutoCloseable {
     http = new HttpApiEndpoint(httpAddresses, tableName, schema);
     longTimeoutClient =
         new JavaEndpoint(
-            "java", servers, tableName, schema, Duration.ofSeconds(30), MAX_OPEN_ATTEMPT_COUNT);
+            "java",
+            servers,
+            tableName,
+            schema,
+            Duration.ofSeconds(30),
+            LeadershipProof.THREE_HOP,
+            MAX_OPEN_ATTEMPT_COUNT);
     // Shorter than a failover after a pause, so that many outcomes are unknown.
     shortTimeoutClient =
         new JavaEndpoint(
@@ -111,6 +118,7 @@ public final class Recorder implements AutoCloseable {
             tableName,
             schema,
             Duration.ofMillis(700),
+            LeadershipProof.READ_INDEX,
             MAX_OPEN_ATTEMPT_COUNT);
     command.bindToTable(longTimeoutClient.getTable().getInfo().uuid());
     http.bindToTable(longTimeoutClient.getTable().getInfo().uuid());

@@ -7,6 +7,7 @@ import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.endpoint.HttpApiEndpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
 import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LeadershipProof;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanPlan;
@@ -99,7 +100,14 @@ final class ReusedNameClient implements AutoCloseable {
   private void useNewHandle() {
     long startNanos = log.getNanos();
     var handle =
-        new JavaEndpoint("java", server, tableName, ItemRows.PLAIN_SCHEMA, REQUEST_TIMEOUT, 1);
+        new JavaEndpoint(
+            "java",
+            server,
+            tableName,
+            ItemRows.PLAIN_SCHEMA,
+            REQUEST_TIMEOUT,
+            LeadershipProof.THREE_HOP,
+            1);
     JavaEndpoint unusedHandle = handle;
     if (oldHandle == null || !getUuid(oldHandle).equals(getUuid(handle))) {
       unusedHandle = oldHandle;

@@ -35,6 +35,15 @@ public final class FrameType {
   /** Makes a network thread pass the rest of its connection to another node. */
   public static final int RELAY = 23;
 
+  /** See {@link LookupNonce}. */
+  public static final int LOOKUP_NONCE = 24;
+
+  /** See {@link ConfirmationAddress}. */
+  public static final int CONFIRMATION_ADDRESS = 25;
+
+  /** See {@link ConfirmationRequest}. */
+  public static final int CONFIRMATION_REQUEST = 26;
+
   // 32 to 47: streams. See io.lodestar.core.stream.StreamFrames.
 
   public static final int STREAM_SUBSCRIBE = 32;
@@ -75,6 +84,9 @@ public final class FrameType {
 
   /** The codec of the compressed entries in the connection's later {@link #PEER_MESSAGES}. */
   public static final int PEER_CODEC = 56;
+
+  /** Between network threads: a follower's terms, for which clients have asked it. */
+  public static final int PEER_TERMS = 57;
 
   /** Opens a connection for the transactions between two shards, and names its sender. */
   public static final int TRANSACTION_HELLO = 60;

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers key lookups from the shards' row caches. A row is read when its request arrives, and sent
- * once a quorum has confirmed the leader in a round that started later. Whatever it cannot answer
- * goes to the shard, which is the only one to refuse a lookup for its content.
+ * once a quorum has confirmed the leader at a time after the lookup began. Whatever it cannot
+ * answer goes to the shard, which is the only one to refuse a lookup for its content.
  */
 final class CachedLookups {
   /** The cache misses of so many lookups overlap, and their answers share a frame. */
@@ -120,6 +120,10 @@ final class CachedLookups {
     this.prover = prover;
   }
 
+  LeadershipProver getProver() {
+    return prover;
+  }
+
   void serveFrame(ShardChannel channel, byte[] lookupFrame) {
     long nowNanos = loop.getNanoTime();
     if (channel.getPriority() == Priority.NORMAL) {
@@ -145,6 +149,10 @@ final class CachedLookups {
     }
     requests.clear();
     input.clear();
+    ConfirmationInbox inbox = channel.getClient().findInbox();
+    if (inbox != null) {
+      inbox.finishFrame(nowNanos);
+    }
   }
 
   private void countLookups() {
@@ -252,7 +260,11 @@ final class CachedLookups {
       return false;
     }
     if (leadership.neededCount() > 0) {
-      Proof proof = prover.requestProof(request.groupId(), leadership, request.arrivalNanos());
+      ConfirmationInbox inbox = batch.channel.getClient().findInbox();
+      Proof proof =
+          inbox == null
+              ? prover.requestProof(request.groupId(), leadership, request.arrivalNanos())
+              : inbox.requestProof(request.groupId(), leadership, request.arrivalNanos());
       if (proof == null) {
         return false;
       }

@@ -2,7 +2,9 @@ package io.lodestar.server.frontend;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.ConfirmationRequest;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.LookupNonce;
 import io.lodestar.core.protocol.Priority;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.ShardSwitch;
@@ -27,12 +29,14 @@ final class ClientConnection implements ConnectionListener {
   private final Connection connection;
   private final List<ShardRoute> routes;
   private final CachedLookups lookups;
+  private final ResponderRegistry responders;
   private final NodeQuotas quotas;
   private final @Nullable ShardChannel[] channels;
   private final List<ShardChannel> openChannels = new ArrayList<>();
   private final ShardSwitch shardSwitch = new ShardSwitch();
   private final List<Response> deferredResponses = new ArrayList<>();
   private EventLoop.@Nullable Timer sendTimer;
+  private @Nullable ConfirmationInbox inbox;
   private Priority maxPriority = Priority.NORMAL;
   private int receivingShard;
   private int deferredBytes;
@@ -47,7 +51,9 @@ final class ClientConnection implements ConnectionListener {
       Connection connection,
       List<ShardRoute> routes,
       CachedLookups lookups,
+      ResponderRegistry responders,
       NodeQuotas quotas) {
+    this.responders = responders;
     this.quotas = quotas;
     this.loop = loop;
     this.connection = connection;
@@ -65,6 +71,14 @@ final class ClientConnection implements ConnectionListener {
         throw new MalformedDataException(
             "shard=" + receivingShard + " is outside 0.." + (routes.size() - 1));
       }
+      return;
+    }
+    if (frame[0] == FrameType.LOOKUP_NONCE) {
+      handleNonce(LookupNonce.read(frame));
+      return;
+    }
+    if (frame[0] == FrameType.CONFIRMATION_REQUEST) {
+      handleConfirmationRequest(ConfirmationRequest.read(frame));
       return;
     }
     Priority currentMaxPriority = quotas.limitPriority(getCaller(), Priority.NORMAL);
@@ -100,6 +114,14 @@ final class ClientConnection implements ConnectionListener {
   public void onClose(Connection source, @Nullable Throwable cause) {
     writable = false;
     openChannels.forEach(ShardChannel::notifyClosed);
+    if (inbox != null) {
+      lookups.getProver().closeInbox(inbox);
+    }
+  }
+
+  /** Returns null unless the client has sent a {@link LookupNonce}. */
+  @Nullable ConfirmationInbox findInbox() {
+    return inbox;
   }
 
   /** Thread-safe. */
@@ -149,6 +171,24 @@ final class ClientConnection implements ConnectionListener {
 
   void closeAsMalformed(MalformedDataException cause) {
     connection.closeAsMalformed(cause);
+  }
+
+  private void handleNonce(LookupNonce nonce) {
+    if (inbox == null) {
+      inbox = lookups.getProver().openInbox();
+      var frame = new ByteWriter();
+      frame.writeByte(FrameType.CONFIRMATION_ADDRESS);
+      inbox.getAddress().write(frame);
+      connection.send(frame);
+    }
+    inbox.startFrame(nonce, loop.getNanoTime());
+  }
+
+  private void handleConfirmationRequest(ConfirmationRequest request) {
+    ConfirmationResponder responder = responders.findResponder(request.leader());
+    if (responder != null) {
+      responder.handleRequest(request, loop);
+    }
   }
 
   private void sendDeferredResponses() {

@@ -2,6 +2,7 @@ package io.lodestar.server.frontend;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
@@ -104,6 +105,13 @@ final class ConfirmationLink implements ConnectionListener {
     if (!source.equals(connection)) {
       return;
     }
+    if (reply[0] == FrameType.PEER_TERMS) {
+      long nowNanos = loop.getNanoTime();
+      for (var input = new ByteReader(reply, 1, reply.length - 1); input.hasRemaining(); ) {
+        prover.handleTerms(nodeId, FollowerTerms.read(input), nowNanos);
+      }
+      return;
+    }
     Round round = unansweredRounds.peek();
     if (round == null
         || reply[0] != FrameType.PEER_CONFIRMATION_REPLY
@@ -119,7 +127,7 @@ final class ConfirmationLink implements ConnectionListener {
     hasAnswered = true;
     ticksSinceAnswer = 0;
     for (int i = 0; i < round.proofs().size(); i++) {
-      prover.handleAnswer(round.proofs().get(i), reply[1 + i] == 1);
+      prover.handleAnswer(round.proofs().get(i), nodeId, reply[1 + i] == 1);
     }
     if (!unsentProofs.isEmpty()) {
       prover.requestRound();
@@ -166,6 +174,6 @@ final class ConfirmationLink implements ConnectionListener {
     unansweredRounds.forEach(round -> declined.addAll(round.proofs()));
     unsentProofs.clear();
     unansweredRounds.clear();
-    declined.forEach(proof -> prover.handleAnswer(proof, /* isConfirmed= */ false));
+    declined.forEach(proof -> prover.handleAnswer(proof, nodeId, /* isConfirmed= */ false));
   }
 }

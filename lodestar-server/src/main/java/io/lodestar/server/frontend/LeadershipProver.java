@@ -2,9 +2,11 @@ package io.lodestar.server.frontend;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.protocol.ConfirmationAddress;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
 import io.lodestar.server.concurrent.PacedTask;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.PeerHello;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that this node leads buckets (ReadIndex), in rounds that all shards share. It asks only
- * the peers that make a quorum, and the others once one of those is late or declines.
+ * the peers that make a quorum, and the others once one of those is late or declines. A proof for
+ * which a client has asked followers itself gets a round only if they are late or decline.
  */
 final class LeadershipProver {
   /** The average time between rounds under load. An idle thread sends at once. */
@@ -41,12 +44,15 @@ final class LeadershipProver {
 
   private final NodeContext node;
   private final EventLoop loop;
-  private final int endpoint;
+  private final int threadIndex;
   private final PacedTask sendTask;
   private final Int2ObjectMap<ConfirmationLink> links = new Int2ObjectLinkedOpenHashMap<>();
 
   /** By group id, the proofs since the last round. */
   private final Long2ObjectMap<Proof> newestProofs = new Long2ObjectOpenHashMap<>();
+
+  /** By connection id. */
+  private final Long2ObjectMap<ConfirmationInbox> inboxes = new Long2ObjectOpenHashMap<>();
 
   // Oldest first. Either may hold finished proofs.
   private final ArrayDeque<Proof> timelyProofs = new ArrayDeque<>();
@@ -56,11 +62,11 @@ final class LeadershipProver {
   private boolean lateCheckScheduled;
   private boolean ticking;
 
-  /** {@code endpoint} selects the network thread of each peer. */
-  LeadershipProver(NodeContext node, EventLoop loop, int endpoint) {
+  /** {@code threadIndex} also selects the network thread of each peer. */
+  LeadershipProver(NodeContext node, EventLoop loop, int threadIndex) {
     this.node = node;
     this.loop = loop;
-    this.endpoint = endpoint;
+    this.threadIndex = threadIndex;
     sendTask = new PacedTask(loop, ROUND_INTERVAL_NANOS, BURST_COUNT, this::sendRounds);
   }
 
@@ -72,23 +78,73 @@ final class LeadershipProver {
       return proof;
     }
     proof = new Proof(groupId, leadership, nowNanos);
-    askPeers(proof, nowNanos, /* asksAll= */ false);
-    if (!proof.hasEnoughPeers()) {
-      askPeers(proof, nowNanos, /* asksAll= */ true);
-    }
-    if (!proof.hasEnoughPeers()) {
-      proof.fail();
+    askForQuorum(proof, nowNanos);
+    if (proof.isFinished()) {
       return null;
     }
     newestProofs.put(groupId, proof);
     timelyProofs.add(proof);
-    sendTask.request();
     return proof;
   }
 
+  /**
+   * Returns a proof for which no peer is asked until it is late. See {@link #scheduleLateCheck}.
+   */
+  Proof startDeferredProof(long groupId, Leadership leadership, long nowNanos) {
+    for (int peerId : leadership.peerIds()) {
+      useLink(peerId);
+    }
+    var proof = new Proof(groupId, leadership, nowNanos);
+    timelyProofs.add(proof);
+    return proof;
+  }
+
+  /** Adds {@code proof} to the next round, or fails it if too few peers are answering. */
+  void askForQuorum(Proof proof, long nowNanos) {
+    askPeers(proof, nowNanos, /* asksAll= */ false);
+    if (!proof.hasEnoughPeers()) {
+      askPeers(proof, nowNanos, /* asksAll= */ true);
+    }
+    if (proof.hasEnoughPeers()) {
+      sendTask.request();
+    } else {
+      proof.fail();
+    }
+  }
+
+  ConfirmationInbox openInbox() {
+    // A random id is not reused after a restart either.
+    long connectionId = loop.getRandom().nextLong();
+    var inbox =
+        new ConfirmationInbox(
+            this, new ConfirmationAddress(node.self().id(), threadIndex, connectionId));
+    inboxes.put(connectionId, inbox);
+    return inbox;
+  }
+
+  void closeInbox(ConfirmationInbox inbox) {
+    inboxes.remove(inbox.getAddress().connectionId());
+  }
+
+  void handleTerms(int followerId, FollowerTerms terms, long nowNanos) {
+    ConfirmationInbox inbox = inboxes.get(terms.connectionId());
+    if (inbox != null) {
+      inbox.handleTerms(followerId, terms, nowNanos);
+    }
+  }
+
+  boolean hasLink(int nodeId) {
+    return links.containsKey(nodeId);
+  }
+
+  boolean isPeerAnswering(int nodeId, long nowNanos) {
+    ConfirmationLink link = links.get(nodeId);
+    return link != null && link.isAnswering(nowNanos, getLateNanos());
+  }
+
   /** Takes a peer's answer. A link that closes declines its proofs. */
-  void handleAnswer(Proof proof, boolean isConfirmed) {
-    proof.recordAnswer(isConfirmed);
+  void handleAnswer(Proof proof, int nodeId, boolean isConfirmed) {
+    proof.recordAnswer(nodeId, isConfirmed);
     if (!proof.isFinished() && !proof.hasEnoughPeers()) {
       askPeers(proof, loop.getNanoTime(), /* asksAll= */ true);
       if (proof.hasEnoughPeers()) {
@@ -110,9 +166,10 @@ final class LeadershipProver {
     if (peer == null) {
       return null;
     }
+    int endpoint = Network.FIRST_CLIENT_ENDPOINT + threadIndex;
     Connection connection =
         node.environment().getNetwork().connect(loop, peer.address(), endpoint, listener);
-    connection.send(new PeerHello(metadata.clusterId(), node.self(), nodeId, 0).encode());
+    connection.send(new PeerHello(metadata.clusterId(), node.self(), nodeId, threadIndex).encode());
     return connection;
   }
 
@@ -122,7 +179,7 @@ final class LeadershipProver {
     for (int i = 0; i < peerIds.length; i++) {
       // Spare links are opened and kept too, since they are needed without warning.
       ConfirmationLink link = useLink(peerIds[i]);
-      if (!proof.hasAsked(i)
+      if (proof.canAsk(i)
           && (asksAll
               ? link.isAnswering(nowNanos, TIMEOUT_NANOS)
               : !proof.hasEnoughPeers() && isPreferred(link, nowNanos))) {
@@ -137,7 +194,7 @@ final class LeadershipProver {
         && link.getRoundTripNanos() <= 2 * medianRoundTripNanos + SLOW_MARGIN_NANOS;
   }
 
-  private long getLateNanos() {
+  long getLateNanos() {
     return Math.max(MIN_LATE_NANOS, 3 * medianRoundTripNanos);
   }
 
@@ -162,7 +219,8 @@ final class LeadershipProver {
     scheduleLateCheck();
   }
 
-  private void scheduleLateCheck() {
+  /** Must follow {@link #startDeferredProof}, whose proof may be finished by then. */
+  void scheduleLateCheck() {
     while (!timelyProofs.isEmpty() && timelyProofs.getFirst().isFinished()) {
       timelyProofs.remove();
     }
@@ -190,6 +248,9 @@ final class LeadershipProver {
           break;
         }
         askPeers(proof, nowNanos, /* asksAll= */ true);
+        if (!proof.hasEnoughPeers()) {
+          proof.fail();
+        }
         lateProofs.add(proof);
         hasLateProof = true;
       }

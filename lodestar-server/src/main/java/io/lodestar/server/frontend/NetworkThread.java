@@ -4,10 +4,10 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.runtime.Network;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.shard.Shard;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * An event loop that owns connections of clients. It passes their writes to the shards, and answers
@@ -19,19 +19,34 @@ public final class NetworkThread {
   private final EventLoop loop;
   private final List<ShardRoute> routes;
   private final CachedLookups lookups;
+  private final ResponderRegistry responders;
 
-  /** {@code shards} are all of the node's, in order. The constructor may run on any thread. */
-  public NetworkThread(
-      NodeContext node, EventLoop loop, int threadIndex, int threadCount, List<Shard> shards) {
+  private NetworkThread(
+      NodeContext node,
+      EventLoop loop,
+      int threadIndex,
+      int threadCount,
+      List<Shard> shards,
+      ResponderRegistry responders) {
+    this.responders = responders;
     this.node = node;
     this.loop = loop;
     routes =
         shards.stream()
             .map(shard -> new ShardRoute(shard, loop, node.memory(), threadCount * shards.size()))
             .toList();
-    lookups =
-        new CachedLookups(
-            loop, new LeadershipProver(node, loop, Network.FIRST_CLIENT_ENDPOINT + threadIndex));
+    lookups = new CachedLookups(loop, new LeadershipProver(node, loop, threadIndex));
+  }
+
+  /** {@code loops} and {@code shards} are all of the node's, in order. It may run on any thread. */
+  public static List<NetworkThread> createThreads(
+      NodeContext node, List<EventLoop> loops, List<Shard> shards) {
+    var responders = new ResponderRegistry();
+    return IntStream.range(0, loops.size())
+        .mapToObj(
+            index ->
+                new NetworkThread(node, loops.get(index), index, loops.size(), shards, responders))
+        .toList();
   }
 
   public EventLoop getLoop() {
@@ -41,8 +56,9 @@ public final class NetworkThread {
   /** Returns the listener of a connection whose first frame has {@code frameType}. */
   public ConnectionListener accept(Connection connection, int frameType) {
     return frameType == FrameType.PEER_HELLO
-        ? new ConfirmationResponder(node, routes.stream().map(ShardRoute::getShard).toList())
-        : new ClientConnection(loop, connection, routes, lookups, node.quotas());
+        ? new ConfirmationResponder(
+            node, loop, connection, routes.stream().map(ShardRoute::getShard).toList(), responders)
+        : new ClientConnection(loop, connection, routes, lookups, responders, node.quotas());
   }
 
   /** Returns the cost of the lookups that have been received and not answered. Thread-safe. */

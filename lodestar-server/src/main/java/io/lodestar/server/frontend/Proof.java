@@ -24,11 +24,11 @@ final class Proof {
   final long startNanos;
   private final List<Waiter> waiters = new ArrayList<>(2);
 
-  /** One bit for each of the leadership's peers that has been asked. */
+  // One bit for each of the leadership's peers, so that none counts twice.
   private long askedPeers;
+  private long pendingPeers;
+  private long confirmedPeers;
 
-  private int pendingCount;
-  private int confirmedCount;
   private boolean isSent;
   private boolean isFinished;
 
@@ -52,13 +52,13 @@ final class Proof {
     return (waiters.isEmpty() || !waiters.getLast().equals(waiter)) && waiters.add(waiter);
   }
 
-  boolean hasAsked(int peerIndex) {
-    return (askedPeers & 1L << peerIndex) != 0;
+  boolean canAsk(int peerIndex) {
+    return ((askedPeers | confirmedPeers) & 1L << peerIndex) == 0;
   }
 
   void recordAsked(int peerIndex) {
     askedPeers |= 1L << peerIndex;
-    pendingCount++;
+    pendingPeers |= 1L << peerIndex;
   }
 
   void recordSent() {
@@ -67,13 +67,25 @@ final class Proof {
 
   /** Returns whether those that were asked can still make a quorum. */
   boolean hasEnoughPeers() {
-    return confirmedCount + pendingCount >= leadership.neededCount();
+    return Long.bitCount(confirmedPeers | pendingPeers) >= leadership.neededCount();
   }
 
-  void recordAnswer(boolean isConfirmed) {
-    pendingCount--;
-    if (isConfirmed && ++confirmedCount == leadership.neededCount()) {
-      finish(Waiter::onProved);
+  /** Takes the answer of a peer that was asked. */
+  void recordAnswer(int nodeId, boolean isConfirmed) {
+    pendingPeers &= ~(1L << leadership.findPeerIndex(nodeId));
+    if (isConfirmed) {
+      recordConfirmation(nodeId);
+    }
+  }
+
+  /** Does nothing unless {@code nodeId} is a voter. */
+  void recordConfirmation(int nodeId) {
+    int peerIndex = leadership.findPeerIndex(nodeId);
+    if (peerIndex >= 0) {
+      confirmedPeers |= 1L << peerIndex;
+      if (Long.bitCount(confirmedPeers) >= leadership.neededCount()) {
+        finish(Waiter::onProved);
+      }
     }
   }
 

@@ -236,9 +236,7 @@ final class Member {
           loops.stream().filter(loop -> !loop.equals(shard.getLoop())).toList();
       shard.getLoop().execute(() -> shard.getReplicaHost().monitorLoops(others));
     }
-    return IntStream.range(0, loops.size())
-        .mapToObj(index -> new NetworkThread(node, loops.get(index), index, loops.size(), shards))
-        .toList();
+    return NetworkThread.createThreads(node, loops, shards);
   }
 
   private static CompletableFuture<ShardAgent> openShard(

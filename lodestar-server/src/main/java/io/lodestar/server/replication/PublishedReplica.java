@@ -1,5 +1,6 @@
 package io.lodestar.server.replication;
 
+import com.google.common.primitives.Ints;
 import io.lodestar.raft.RaftReplica;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,12 @@ public final class PublishedReplica {
    * @param peerIds the other voters, starting after this node, so that its groups ask the same ones
    * @param neededCount how many of them make a quorum with this node
    */
-  public record Leadership(long term, int[] peerIds, int neededCount) {}
+  public record Leadership(long term, int[] peerIds, int neededCount) {
+    /** Returns -1 unless {@code nodeId} is in {@link #peerIds}. */
+    public int findPeerIndex(int nodeId) {
+      return Ints.indexOf(peerIds, nodeId);
+    }
+  }
 
   private final int nodeId;
   private volatile long minConfirmedTerm = Long.MAX_VALUE;
@@ -38,17 +44,17 @@ public final class PublishedReplica {
 
   /**
    * Returns null unless the replica serves, and its state machine has applied every commit of which
-   * it has told anyone. A read that follows is linearizable if a quorum confirms the term in a
-   * round that starts after the read's request has arrived.
+   * it has told anyone. A read that follows is linearizable if a quorum confirms the term after the
+   * client has begun the read.
    */
   public @Nullable Leadership findLeadership() {
     Leadership current = leadership;
     return isBehind ? null : current;
   }
 
-  /** See {@link RaftReplica#confirmsLeader}. */
-  boolean confirmsLeader(long term) {
-    return term >= minConfirmedTerm && minConfirmedTerm != Long.MAX_VALUE;
+  /** See {@link RaftReplica#getMinConfirmedTerm}. */
+  long getMinConfirmedTerm() {
+    return minConfirmedTerm;
   }
 
   /** Precedes a message. {@code isServing} is whether the state machine leads the current term. */

@@ -169,11 +169,10 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
-  public boolean confirmsLeader(int leaderId, long groupId, long term) {
+  public long getMinConfirmedTerm(int leaderId, long groupId) {
     PublishedReplica replica = publishedReplicas.get(groupId);
-    return replica != null
-        && replica.confirmsLeader(term)
-        && !peers.getLostNodes().contains(leaderId);
+    long minTerm = replica == null ? Long.MAX_VALUE : replica.getMinConfirmedTerm();
+    return peers.getLostNodes().contains(leaderId) ? Long.MAX_VALUE : minTerm;
   }
 
   @Override

@@ -50,8 +50,10 @@ public interface ReplicaHost {
   /** Makes the shard hand over its leaderships while one of {@code loops} runs no tasks. */
   void monitorLoops(List<EventLoop> loops);
 
-  /** Answers another node's question whether it still leads a group. Thread-safe. */
-  boolean confirmsLeader(int leaderId, long groupId, long term);
+  /**
+   * Returns the lowest term in which a node may lead a group, or the greatest long. Thread-safe.
+   */
+  long getMinConfirmedTerm(int leaderId, long groupId);
 
   /** Returns whether writes wait for a timer of this host's loop, which is set. Thread-safe. */
   boolean isRoundScheduled();

@@ -303,7 +303,12 @@ class ClientConnectionTest {
     @SuppressWarnings("NullAway")
     final ClientConnection connection =
         new ClientConnection(
-            networkLoop, this, routes, new CachedLookups(networkLoop, null), quotas);
+            networkLoop,
+            this,
+            routes,
+            new CachedLookups(networkLoop, null),
+            new ResponderRegistry(),
+            quotas);
 
     final List<SentFrame> frames = new ArrayList<>();
     final List<Integer> refusalShards = new ArrayList<>();

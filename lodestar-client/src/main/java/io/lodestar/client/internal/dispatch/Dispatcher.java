@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LeadershipProof;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.internal.dispatch.AbstractWriteQueue.Receiver;
 import io.lodestar.client.internal.routing.ClientContext;
@@ -11,6 +12,7 @@ import io.lodestar.client.internal.routing.ShardAddress;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -33,6 +35,9 @@ public final class Dispatcher {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int MAX_POOLED_BATCH_COUNT = 16;
+
+  /** A multiple of every usual number of network threads, so that clients spread evenly. */
+  private static final int ENDPOINT_COUNT = 840;
 
   /** A node that replaces another at its address gets a channel of its own. */
   private record NodeAddress(int nodeId, Address address) {}
@@ -64,6 +69,7 @@ public final class Dispatcher {
   private final List<Request> releasedRequests = new ArrayList<>();
 
   private long nextReceiverId;
+  private int endpoint;
 
   private int unreleasedRequestCount;
   private boolean ticking;
@@ -164,7 +170,9 @@ public final class Dispatcher {
     var node = new NodeAddress(target.nodeId(), target.address());
     NodeChannel channel = channels.get(node);
     if (channel == null || channel.isClosed()) {
-      channel = new NodeChannel(loop, client.getEnvironment().getNetwork(), target.address());
+      channel =
+          new NodeChannel(
+              this, client.getEnvironment().getNetwork(), target.address(), selectEndpoint());
       channels.put(node, channel);
     }
     return channel;
@@ -226,6 +234,14 @@ public final class Dispatcher {
         queue.requestSend();
       }
     }
+  }
+
+  /** A follower's thread has the link to the leader's thread of the same endpoint. */
+  private int selectEndpoint() {
+    if (endpoint == 0 || config.leadershipProof() == LeadershipProof.READ_INDEX) {
+      endpoint = Network.FIRST_CLIENT_ENDPOINT + loop.getRandom().nextInt(ENDPOINT_COUNT);
+    }
+    return endpoint;
   }
 
   private static void reject(List<Request> requests, LodestarException failure) {

@@ -83,7 +83,7 @@ final class LookupQueue extends BucketQueue {
           groupId,
           schemaId,
           lookup.getServerTimeoutMillis(frames.getSendNanos()));
-      frames.recordLookup();
+      frames.recordLookup(lookup);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.lodestar.client.internal.dispatch;
 
+import io.lodestar.client.LeadershipProof;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.ShardSwitch;
 import io.lodestar.core.runtime.Address;
@@ -13,11 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to a network thread of a node. The links to all of its shards share the packets. */
 final class NodeChannel implements ConnectionListener {
-  /** A multiple of every usual number of network threads, so that clients spread evenly. */
-  private static final int ENDPOINT_COUNT = 840;
-
   private final EventLoop loop;
   private final Connection connection;
+  private final @Nullable ConfirmationRequester requester;
   private final ShardSwitch shardSwitch = new ShardSwitch();
   private final List<ShardLink> links = new CopyOnWriteArrayList<>();
   private int receivingShard;
@@ -25,11 +25,14 @@ final class NodeChannel implements ConnectionListener {
   private long lastWriteNanos;
   private boolean closed;
 
-  NodeChannel(EventLoop loop, Network network, Address address) {
-    this.loop = loop;
+  NodeChannel(Dispatcher dispatcher, Network network, Address address, int endpoint) {
+    loop = dispatcher.getLoop();
     lastFrameNanos = loop.getNanoTime();
-    int endpoint = Network.FIRST_CLIENT_ENDPOINT + loop.getRandom().nextInt(ENDPOINT_COUNT);
     connection = network.connect(loop, address, endpoint, this);
+    requester =
+        dispatcher.getConfig().leadershipProof() == LeadershipProof.THREE_HOP
+            ? new ConfirmationRequester(dispatcher, connection)
+            : null;
   }
 
   boolean isClosed() {
@@ -66,6 +69,18 @@ final class NodeChannel implements ConnectionListener {
     return connection;
   }
 
+  /** Sends a frame that belongs to no shard. */
+  void sendFrame(ByteWriter frame) {
+    connection.send(frame);
+  }
+
+  /** Precedes a lookup frame. {@code queues} have key lookups in it. */
+  void requestConfirmations(List<LookupQueue> queues) {
+    if (requester != null && !queues.isEmpty()) {
+      requester.requestConfirmations(queues);
+    }
+  }
+
   int countAwaitedWrites() {
     int writeCount = 0;
     for (int i = 0; i < links.size(); i++) {
@@ -91,6 +106,10 @@ final class NodeChannel implements ConnectionListener {
   public void onFrame(Connection source, byte[] frame) {
     if (frame[0] == FrameType.SHARD_SWITCH) {
       receivingShard = ShardSwitch.readShard(frame);
+      return;
+    }
+    if (frame[0] == FrameType.CONFIRMATION_ADDRESS && requester != null) {
+      requester.handleAddress(frame);
       return;
     }
     lastFrameNanos = loop.getNanoTime();

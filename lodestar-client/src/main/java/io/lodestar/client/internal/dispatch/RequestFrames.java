@@ -4,6 +4,8 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.runtime.Connection;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The write frame and the lookup frame that a link is filling. All links of a client share it. */
 final class RequestFrames {
@@ -13,6 +15,7 @@ final class RequestFrames {
   private final int maxRowCount;
   private final ByteWriter writeFrame = new ByteWriter();
   private final ByteWriter lookupFrame = new ByteWriter();
+  private final List<LookupQueue> keyLookupQueues = new ArrayList<>();
   private int writeCount;
   private int lookupCount;
   private long sendNanos;
@@ -56,8 +59,19 @@ final class RequestFrames {
     writeCount += count;
   }
 
-  void recordLookup() {
+  void recordLookup(Lookup lookup) {
     lookupCount++;
+    // A queue encodes its lookups in one run. Only a shard serves pages, with its own ReadIndex.
+    if (lookup instanceof KeyLookup
+        && (keyLookupQueues.isEmpty()
+            || !keyLookupQueues.get(keyLookupQueues.size() - 1).equals(lookup.queue))) {
+      keyLookupQueues.add(lookup.getQueue());
+    }
+  }
+
+  /** Returns the queues that have a key lookup in the lookup frame. */
+  List<LookupQueue> getKeyLookupQueues() {
+    return keyLookupQueues;
   }
 
   /** Sends and empties the frames, lookups first, and returns the number of writes. */
@@ -71,6 +85,7 @@ final class RequestFrames {
     int sentWriteCount = writeCount;
     lookupFrame.truncate(1);
     writeFrame.truncate(1);
+    keyLookupQueues.clear();
     lookupCount = 0;
     writeCount = 0;
     return sentWriteCount;

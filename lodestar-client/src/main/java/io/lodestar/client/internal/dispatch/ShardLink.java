@@ -3,6 +3,7 @@ package io.lodestar.client.internal.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.internal.routing.ShardAddress;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.RequestKind;
@@ -109,6 +110,17 @@ final class ShardLink {
       channel.addLink(this);
       sendPing();
     }
+  }
+
+  boolean isWritable() {
+    return state == State.READY && requireNonNull(channel).isWritable();
+  }
+
+  /** Requires {@link #isWritable}. The request has no response, so pings detect a silent node. */
+  void sendConfirmationRequest(ByteWriter frame) {
+    inUse = true;
+    dispatcher.activateLink(this);
+    requireNonNull(channel).sendFrame(frame);
   }
 
   /** Returns the tag of a lookup that is being sent. */
@@ -276,6 +288,7 @@ final class ShardLink {
       lookupCredit.encodeRequests(frames);
       writeCredit.encodeRequests(frames);
       Connection connection = selectConnection();
+      channel.requestConfirmations(frames.getKeyLookupQueues());
       int writeCount = frames.send(connection);
       lookupCredit.requestCreditIfExhausted(connection);
       writeCredit.requestCreditIfExhausted(connection);

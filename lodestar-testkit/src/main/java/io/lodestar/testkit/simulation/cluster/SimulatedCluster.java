@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ClientConfig;
+import io.lodestar.client.LeadershipProof;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
@@ -72,6 +73,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
   private List<String> clientRacks = List.of("");
+  private LeadershipProof leadershipProof = ClientConfig.of(listAddresses(1)).leadershipProof();
   private int clientCount;
   private Release release = Release.CURRENT;
 
@@ -175,6 +177,7 @@ public final class SimulatedCluster {
         Lodestar.connectToCluster(
             ClientConfig.of(addresses)
                 .withRequestTimeout(requestTimeout)
+                .withLeadershipProof(leadershipProof)
                 .withRack(clientRacks.get(clientCount % clientRacks.size())),
             process,
             process.newEventLoop("client"));
@@ -185,6 +188,11 @@ public final class SimulatedCluster {
   /** Sets the release of the nodes and clients that are added from now on. */
   public void setRelease(Release newRelease) {
     release = newRelease;
+  }
+
+  /** Applies to the clients that are added from now on. */
+  public void setLeadershipProof(LeadershipProof proof) {
+    leadershipProof = proof;
   }
 
   /** Gives the next clients these racks in turn. An empty one is none. */
@@ -348,6 +356,11 @@ public final class SimulatedCluster {
     nodes.add(node);
     node.start();
     return node;
+  }
+
+  /** Sets a setting for the starts from now on. */
+  public void setSetting(String name, String value) {
+    settings.put(name, value);
   }
 
   /** Sets the seeds for the starts from now on. */

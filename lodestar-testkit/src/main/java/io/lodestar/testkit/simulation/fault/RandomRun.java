@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.client.LeadershipProof;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
@@ -151,6 +152,10 @@ public final class RandomRun {
       kinds.add(FaultKind.LOOP_PAUSE);
     }
     settings.put("wal.compression", Boolean.toString(seed >= 35_000_000 && seed / 5 % 2 == 0));
+    boolean usesThreeHops = seed >= ThreeHopLookups.FIRST_SEED && seed < ThreeHopLookups.END_SEED;
+    if (usesThreeHops) {
+      kinds.addAll(ThreeHopLookups.FAULT_KINDS);
+    }
     if (pausesClients) {
       kinds.add(FaultKind.CLIENT_PAUSE);
     }
@@ -185,6 +190,9 @@ public final class RandomRun {
     if (hasRacks) {
       cluster.setClientRacks(List.of("a", "b", "c", ""));
     }
+    if (usesThreeHops) {
+      cluster.setLeadershipProof(LeadershipProof.THREE_HOP);
+    }
     var audits = new AuditChecker(cluster);
     var loss = new MajorityLoss(cluster, hasFaultsDuringLoss);
     Workload workload;
@@ -218,6 +226,10 @@ public final class RandomRun {
       var load = new RandomLoad(simulation, workload, shape);
       Optional<Bursts> bursts =
           sendsBursts ? Optional.of(new Bursts(simulation, workload)) : Optional.empty();
+      Optional<ThreeHopLookups> lookups =
+          usesThreeHops
+              ? Optional.of(new ThreeHopLookups(simulation, workload, shape))
+              : Optional.empty();
       Optional<ClockFaults> clocks =
           shiftsClocks ? Optional.of(new ClockFaults(cluster, workload, kinds)) : Optional.empty();
       faults =
@@ -235,6 +247,7 @@ public final class RandomRun {
       simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
       load.stop();
       bursts.ifPresent(Bursts::stop);
+      lookups.ifPresent(ThreeHopLookups::stop);
       clocks.ifPresent(ClockFaults::stopAndVerify);
       workload.verify();
       if (nameReuse.isPresent()) {

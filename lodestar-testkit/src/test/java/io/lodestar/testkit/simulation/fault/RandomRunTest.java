@@ -60,6 +60,13 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithThreeHopLookupsKeepThePromises() {
+    LongStream.range(ThreeHopLookups.FIRST_SEED + 12, ThreeHopLookups.FIRST_SEED + 18)
+        .parallel()
+        .forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedsWithCutLinksKeepThePromises() {
     LongStream.range(64, 72).parallel().forEach(RandomRunTest::runSeed);
   }
