@@ -17,9 +17,12 @@ The [earlier run](send-window.md#results) of the second loss failed no request. 
 ## Simulated
 
 `CollapseScenarioTest` has the three cases on six nodes, with all checkers, and passed with seeds 1 to 3. Writes resume within 2 s of a loss and take under 0.5 s during the repair, and 200 clients finish their writes within 2 s of a reset.
-A second loss that takes a majority stops only those buckets, which recover when the node returns. The simulator has no CPU limit, and these links have none either.
+A second loss that takes a majority stops only those buckets, which recover when the node returns. The simulator has no CPU limit.
 
 **What failed.** The test first limited the links, so that its load used 80% of the busiest. That was 2 Mbit/s, and after the losses the slowest write took 4.7 s in one case and 16 s in another.
 The guess was that requests in the link's queue inflate the window's round trip, and so the window. Probing until that round trip stopped falling changed nothing (4.2 s), and was not committed.
 A trace showed a window mostly near its minimum of 32 KiB, which by itself is over a second of queue when other traffic leaves 25 kB/s. So the case needs a faster link, which is too slow to simulate in a test.
 The window released only a third of the streams' bytes in that trace, which is unexplained.
+
+**The limit is back.** With incompressible writes, the load's busiest link carries 10 Mbit/s, and all links are limited to 12. After a lost rack or a second loss, the slowest write then took 0.21 s with seeds 1 to 3.
+Without those writes the same rule gives links of 0.7 Mbit/s, and **writes time out in both cases.** The window's minimum is the likely cause, and no test covers so slow a link.

@@ -72,7 +72,7 @@ The same tester read each change that a developer reported.
 | The model test restores as of a time with `--ignore-transactions` | The comparison stays exact. The default is checked only for conservation, by `BasketChecks`. |
 | `RunIndexTest` makes twice as many updates before it checks the deletion of runs | Its workload changed, because a precondition on the flushed bytes no longer held. Limits, seeds and crashes are the same. |
 | `OpenBugScenarioTest.gatewayServesEveryBucketWhileOneLinkIsCut` builds a relaying client | Stricter: it was an expected failure, and now also writes and heals. It builds the client itself, so it would pass if the HTTP service stopped doing so. |
-| `LossPlanChecker` no longer checks the end of a range | Weaker, together with the plan, which states no end any longer. Every remaining change must still be in a range. |
+| `LossPlanChecker` no longer checks the end of a range | Weaker, together with the plan, which states no end any longer. Every remaining change must still be in a range. [Since restored](#the-tests-that-were-still-weaker), like the next two weaker ones. |
 | `ShardCycleTest` replaced `SliceSchedulerTest` | Its five cases on requests and slices have successors, and steps now alternate within a slice. **The cases of deferred work have none:** no unit test shows that it yields until its deadline. |
 | `UpgradeRun` waits for a frame between the releases, instead of asserting one at its end | As strict; every run now has mixed releases. It shifted all schedules, so the failed seed no longer repeats. |
 | `VersionChecker` also reads the disks of stopped nodes | The rule is the same. It had missed a node that was killed between two samples. |
@@ -80,5 +80,18 @@ The same tester read each change that a developer reported.
 | `SchemaScenario.assertAuditPasses` calls through a new client | As strict. Its single attempt had met a connection from before a power loss. |
 | The simulator's restore as of a time asks for one replica | It accepts no refusal, and checks the same rows. That restore no longer covers replication; the live one does. |
 
-The tester changed one check itself, which **nobody else has reviewed yet.** `KeyedLoad` now also excuses a key that is refused as ahead while overlapping jumps have put a majority of clocks behind, and for 3 s afterwards.
-That is the documented behavior, and seed 37,000,362 failed on it. No schedule changed.
+## The tests that were still weaker
+
+Another tester (a model), which wrote none of these changes, gave each a verdict and restored what was lost.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `KeyedLoad` excuses a key that is refused as ahead while a majority of clocks is behind, and for 3 s afterwards | The excuse is the documented behavior, and applies only to keys that the bucket does not know. But a lag of one microsecond counted as behind. | A clock counts only if it is over a minute behind, which is the product's limit. |
+| `WriteLedger` releases unknown increments when its search reaches the step limit | As strict for a run's result. A duplicate increment in such a window counts as unchecked, and a run with an unchecked result fails. The old search reported one only by chance, and also reported correct histories. | Unchanged |
+| `KeyedWriteBenchmark` was deleted | It was a measurement outside the test suite, and waited for a refusal that no longer exists. Its assertions have successors: `KeyScenarioTest.idleBucketFreesItsKeysOnlyAfterTheTimeout`, and `ExpiryScenarioTest.idempotencyKeysDoNotFillSmallWal` and `resultsOfKilledClientsAreBoundedAndLockOutNoWriter`. | Unchanged |
+| `SinkRecoveryIT` | One case ran with a single subtask for an hour, which was reverted exactly. Five cases became assertions of a refusal, each with its message, and an expected failure now passes. It is as strict, for fewer admitted plans. | Unchanged |
+| `SourceIT`'s drain beside an idle subtask | The deleted case was an expected failure, so it guarded no behavior. `EngineBehaviorIT` asserts the same undercount without Lodestar, and fails once Flink changes. **The wrong count itself remains,** with an idle timeout, which is not a default. | Unchanged |
+| `ShardCycleTest` had no case for deferred work | Weaker | `FollowerDeferralTest`: a follower applies at once on an idle shard, and yields to admission until its deadline, to within one slice. |
+| `LossPlanChecker` had no end of a range | Weaker. The runbook says that a range ends at the declaration. | An acknowledged transaction that begins after the nodes' destruction must not be split. |
+| The restore as of a time had one replica | Weaker | It has the table's replicas, or as many as there are active nodes. |
+| `CollapseScenarioTest` had lost its limit on the links | Weaker. The load's notes compress so well that its links carried 0.6 Mbit/s. | Two cases add incompressible writes, and limit the links so that the load uses 80% of the busiest. [They pass](collapse-cases.md#simulated) with a limit of 0.5 s for every write. |

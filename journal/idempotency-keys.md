@@ -62,6 +62,8 @@ As sessions, keys shared a bucket's limit of 100,000 with the writers. One clien
 
 ## On real processes
 
+The benchmark was deleted in `9e77d3e93`, with the limit that it measured.
+
 ```sh
 bin/maven -Dquick -pl lodestar-cli -am test -Dtest=KeyedWriteBenchmark -Dsurefire.failIfNoSpecifiedTests=false -Dmaven.test.redirectTestOutputToFile=false
 ```

@@ -49,8 +49,8 @@ public final class SimulatedHost {
     clockOffsetMicros = TimeUnit.MICROSECONDS.convert(offset);
   }
 
-  public boolean isClockBehind() {
-    return clockOffsetMicros < 0;
+  public boolean isClockBehindByOver(Duration lag) {
+    return -clockOffsetMicros > TimeUnit.MICROSECONDS.convert(lag);
   }
 
   /** Makes each blocking task take between a quarter of {@code latency} and all of it. */

@@ -20,6 +20,7 @@ import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.protocol.KeyIdentity;
 import io.lodestar.testkit.TimedKeys;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.IdempotencyChecker;
@@ -181,7 +182,9 @@ public final class KeyedLoad {
   private void sampleClocks() {
     List<SimulatedNode> members =
         cluster.getNodes().stream().filter(node -> !node.isRemoved()).toList();
-    long behindCount = members.stream().filter(node -> node.getHost().isClockBehind()).count();
+    Duration maxLead = Duration.ofMillis(KeyIdentity.MAX_LEAD_MILLIS);
+    long behindCount =
+        members.stream().filter(node -> node.getHost().isClockBehindByOver(maxLead)).count();
     if (2 * behindCount > members.size()) {
       allowKeysAhead(CLOCK_RECOVERY_TIMEOUT);
     }

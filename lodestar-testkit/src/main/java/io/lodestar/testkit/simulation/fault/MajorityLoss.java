@@ -49,6 +49,7 @@ final class MajorityLoss {
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   private int remainingCrashCount;
+  private long destructionNanos;
 
   /** With {@code hasExtraFaults}, more goes wrong before the loss, and survivors crash after it. */
   MajorityLoss(SimulatedCluster cluster, boolean hasExtraFaults) {
@@ -95,6 +96,7 @@ final class MajorityLoss {
     cluster.partitionFromNodes(laggingNode);
     simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
 
+    destructionNanos = simulation.getNanoTime();
     destroyNodes(cluster, victims, laggingNode, workload, load, changes);
     var operator = new Operator(cluster, workload);
     operator.declareLost(victims.getFirst());
@@ -112,6 +114,11 @@ final class MajorityLoss {
         });
     workload.restartAdminClient();
     return operator.getPlans();
+  }
+
+  /** Returns the time at which {@link #run} destroyed the two nodes. */
+  long getDestructionNanos() {
+    return destructionNanos;
   }
 
   /** Destroys {@code victims}, ends the load and the other faults, and heals the network. */

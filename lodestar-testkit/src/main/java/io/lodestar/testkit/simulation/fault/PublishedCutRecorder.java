@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.RestoreOptions;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.history.HistoryReader;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,20 +118,30 @@ final class PublishedCutRecorder {
     Map<String, String> sources = new LinkedHashMap<>();
     tables.forEach(table -> sources.put(table.name() + suffix, table.name()));
     // The faults may have left nodes draining, and those take no new replica.
-    int replicaCount = asOf == null ? 0 : 1;
+    int replicaCount =
+        asOf == null ? 0 : Math.min(tables.getFirst().replicaCount(), countActiveNodes());
     return admin.restoreTablesAsync(
         sources,
         new RestoreOptions(
             asOf, replicaCount, /* tieredOnly= */ false, /* skipsOldHistory= */ false));
   }
 
+  private int countActiveNodes() {
+    return (int)
+        getMetadata().getMembers().stream()
+            .filter(node -> node.state() == NodeState.ACTIVE)
+            .count();
+  }
+
+  private ClusterMetadata getMetadata() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.findMetadata().stream())
+        .max(Comparator.comparingLong(ClusterMetadata::version))
+        .orElseThrow();
+  }
+
   private CutLog openLog() {
-    UUID clusterId =
-        cluster.getNodes().stream()
-            .flatMap(node -> node.findMetadata().stream())
-            .findFirst()
-            .orElseThrow()
-            .clusterId();
+    UUID clusterId = getMetadata().clusterId();
     return new CutLog(
         new BlobChecker(cluster, tables.getFirst()).getReader().getStore(), clusterId);
   }

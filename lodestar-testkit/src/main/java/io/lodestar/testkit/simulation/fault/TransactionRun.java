@@ -164,16 +164,16 @@ final class TransactionRun {
    * from the plan.
    */
   private RandomRun.Summary runWithDeclaredLoss() {
+    var loss = new MajorityLoss(cluster, random.nextBoolean());
     List<LossPlan> plans =
-        new MajorityLoss(cluster, random.nextBoolean())
-            .run(workload, new RandomLoad.Shape(2, 4, 10, Duration.ofMillis(200)));
+        loss.run(workload, new RandomLoad.Shape(2, 4, 10, Duration.ofMillis(200)));
     load.stop(/* killsClients= */ true);
     cluster.pollUntil(
         "the transactions in doubt are resolved",
         () -> resolveDoubts() && findUnfinishedBucket().isEmpty());
     load.readChanges();
     publishedCuts.awaitFinalCut(load.getEvents());
-    LossPlanChecker.checkRanges(load.getEvents(), plans);
+    LossPlanChecker.checkRanges(load.getEvents(), plans, loss.getDestructionNanos());
     List<TransactionEvent> events = new ArrayList<>();
     for (TransactionEvent event : load.getEvents()) {
       if (event instanceof TransactionAttempt attempt) {

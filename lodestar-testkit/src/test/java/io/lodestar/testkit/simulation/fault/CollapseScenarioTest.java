@@ -3,8 +3,10 @@ package io.lodestar.testkit.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
+import io.lodestar.testkit.simulation.SimulatedHost;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemKey;
+import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
@@ -12,6 +14,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +36,7 @@ class CollapseScenarioTest {
   private SimulatedCluster cluster;
   private Scenario scenario;
   private RandomLoad load;
+  private boolean isLoadStopped;
 
   @Test
   void rackIsLostUnderLoad() {
@@ -44,6 +48,30 @@ class CollapseScenarioTest {
     assertThat(measureSlowestWrite()).isLessThan(MAX_FAILOVER);
     assertThat(measureWritesUntilRepaired(rack)).isLessThan(MAX_REPAIR_LATENCY);
     verifyPromises();
+  }
+
+  @Test
+  void rackIsLostOnLimitedLinks() {
+    startLoad(Map.of("rack", "a,b,c"));
+    limitLinks();
+    List<SimulatedNode> rack = List.of(cluster.getNode(1), cluster.getNode(4));
+
+    rack.forEach(SimulatedNode::kill);
+
+    checkWritesOnLimitedLinks(rack);
+  }
+
+  @Test
+  void secondNodeIsLostOnLimitedLinks() {
+    startLoad(Map.of("rack", "a,b,c", "repair.max-moves", "1"));
+    limitLinks();
+    SimulatedNode first = cluster.getNode(6);
+    killAndWaitForRepairStart(first);
+    SimulatedNode second = cluster.getNode(3);
+
+    second.kill();
+
+    checkWritesOnLimitedLinks(List.of(first, second));
   }
 
   @Test
@@ -127,6 +155,41 @@ class CollapseScenarioTest {
     scenario.runMillis(3000);
   }
 
+  /** Limits every link, so that the load uses 80% of the busiest. That is about 12 Mbit/s. */
+  private void limitLinks() {
+    submitLargeWrite(scenario.workload.addClient(Duration.ofSeconds(20)));
+    scenario.runMillis(1000);
+    List<SimulatedHost> hosts = cluster.getNodes().stream().map(SimulatedNode::getHost).toList();
+    long[] startCounts = hosts.stream().mapToLong(SimulatedHost::getSentByteCount).toArray();
+    scenario.runMillis(2000);
+    long maxBytesPerSecond =
+        IntStream.range(0, hosts.size())
+            .mapToLong(index -> (hosts.get(index).getSentByteCount() - startCounts[index]) / 2)
+            .max()
+            .orElseThrow();
+    hosts.forEach(host -> host.setLinkRate(maxBytesPerSecond * 5 / 4));
+  }
+
+  /** The notes of {@link RandomLoad} compress so well that heartbeats would be most of a link. */
+  private void submitLargeWrite(RecordingClient client) {
+    if (isLoadStopped) {
+      return;
+    }
+    byte[] note = new byte[3000];
+    simulation.getRandom().nextBytes(note);
+    var key = new ItemKey(1000 + simulation.getRandom().nextInt(100), 0);
+    client.write(
+        new Operation(Operation.Kind.UPSERT, key, 1, Base64.getEncoder().encodeToString(note)));
+    simulation.schedule(Duration.ofMillis(20), () -> submitLargeWrite(client));
+  }
+
+  /** The first writes last until the repair has begun, so its limit applies to them too. */
+  private void checkWritesOnLimitedLinks(List<SimulatedNode> lostNodes) {
+    assertThat(measureSlowestWrite()).isLessThan(MAX_REPAIR_LATENCY);
+    assertThat(measureWritesUntilRepaired(lostNodes)).isLessThan(MAX_REPAIR_LATENCY);
+    verifyPromises();
+  }
+
   private void killAndWaitForRepairStart(SimulatedNode node) {
     long initialCount = countReplicas(node);
     node.kill();
@@ -170,6 +233,7 @@ class CollapseScenarioTest {
 
   private void verifyPromises() {
     load.stop();
+    isLoadStopped = true;
     scenario.verify();
   }
 }
