@@ -53,7 +53,15 @@ class ModuleBoundaryTest {
               "relay"),
           List.of("replication"),
           List.of("bucket", "controller", "frontend", "shard"),
-          List.of("history", "tiering", "stream", "rebuild", "audit", "transaction", "expiry"),
+          List.of(
+              "history",
+              "tiering",
+              "stream",
+              "rebuild",
+              "audit",
+              "transaction",
+              "expiry",
+              "erasure"),
           List.of("api", "catalog", "monitoring"),
           List.of("node"));
 

@@ -14,6 +14,7 @@ import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -62,10 +63,7 @@ final class BaseEditor {
     SortedMap<Integer, List<Base>> edits = new TreeMap<>();
     for (Base base : newBases) {
       int bucket = base.bucket();
-      if (base.endOffset() > parent.tiered().offsets()[bucket]) {
-        throw new CommitConflictException(
-            "the base of bucket " + bucket + " at offset " + base.endOffset() + " is not tiered");
-      }
+      checkTiered(base);
       if (base.endOffset() > summaries.get(bucket).endOffset()) {
         List<Base> bases = edits.computeIfAbsent(bucket, this::readBases);
         bases.add(base.withCommit(parent.sequence() + 1, context.clusterAgeMicros()));
@@ -74,6 +72,33 @@ final class BaseEditor {
       }
     }
     writePages(edits, true);
+  }
+
+  void insertBases(List<Base> newBases) {
+    SortedMap<Integer, List<Base>> edits = new TreeMap<>();
+    for (Base base : newBases) {
+      checkTiered(base);
+      int bucket = base.bucket();
+      if (base.endOffset() >= earliestOffsets[bucket]) {
+        List<Base> bases = edits.computeIfAbsent(bucket, this::readBases);
+        bases.removeIf(other -> other.endOffset() == base.endOffset());
+        bases.add(base.withCommit(parent.sequence() + 1, base.clusterAgeMicros()));
+        bases.sort(Comparator.comparingLong(Base::endOffset));
+        summaries.set(bucket, summarizeBases(bases, summaries.get(bucket).createdMicros()));
+      }
+    }
+    writePages(edits, true);
+  }
+
+  private void checkTiered(Base base) {
+    if (base.endOffset() > parent.tiered().offsets()[base.bucket()]) {
+      throw new CommitConflictException(
+          "the base of bucket "
+              + base.bucket()
+              + " at offset "
+              + base.endOffset()
+              + " is not tiered");
+    }
   }
 
   /** Replaces the files of those of {@code replacements} that have not been removed meanwhile. */

@@ -102,6 +102,10 @@ public record Commit(String headName, Head head) {
             bases.addBases(add.bases());
             yield DataOperations.OVERWRITE;
           }
+          case HistoryUpdate.InsertBases insert -> {
+            bases.insertBases(insert.bases());
+            yield DataOperations.OVERWRITE;
+          }
           case HistoryUpdate.ReplaceBases replace -> {
             bases.replaceBases(replace.bases());
             yield DataOperations.REPLACE;

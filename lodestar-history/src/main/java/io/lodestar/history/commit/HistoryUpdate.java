@@ -36,6 +36,7 @@ public sealed interface HistoryUpdate {
           getFileLengths(
               repair.segments().stream().flatMap(segment -> segment.files().stream()).toList());
       case AddBases add -> getBaseFileLengths(add.bases());
+      case InsertBases insert -> getBaseFileLengths(insert.bases());
       case ReplaceBases replace -> getBaseFileLengths(replace.bases());
       case RelocateAndApply relocation -> relocation.update().getNewFileLengths();
       case RelocateIceberg _,
@@ -99,6 +100,12 @@ public sealed interface HistoryUpdate {
 
   /** Adds {@code bases} and thins the older ones of their buckets. */
   record AddBases(List<Base> bases) implements HistoryUpdate {}
+
+  /**
+   * Adds {@code bases}, with their own ages, at any offsets that have not expired. Each replaces a
+   * base with the same end offset.
+   */
+  record InsertBases(List<Base> bases) implements HistoryUpdate {}
 
   /** Gives the bases with the same buckets and end offsets the files of {@code bases}. */
   record ReplaceBases(List<Base> bases) implements HistoryUpdate {}

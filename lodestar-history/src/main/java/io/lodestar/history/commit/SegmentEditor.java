@@ -23,10 +23,24 @@ import java.util.stream.Stream;
 /** Derives the segments and compactions of a commit from its parent's. */
 final class SegmentEditor {
   /** The fields of a {@link Segment} that do not follow from its files. */
-  private record Attributes(boolean compacted, int level, int compactionLevel, long createdMicros) {
+  private record Attributes(
+      boolean compacted,
+      int level,
+      int compactionLevel,
+      long createdMicros,
+      long clusterAgeMicros) {
     static Attributes of(Segment segment) {
       return new Attributes(
-          segment.compacted(), segment.level(), segment.compactionLevel(), segment.createdMicros());
+          segment.compacted(),
+          segment.level(),
+          segment.compactionLevel(),
+          segment.createdMicros(),
+          segment.clusterAgeMicros());
+    }
+
+    /** With 0, the segment gets the age of this commit. */
+    Attributes withClusterAge(long newMicros) {
+      return new Attributes(compacted, level, compactionLevel, createdMicros, newMicros);
     }
   }
 
@@ -63,11 +77,11 @@ final class SegmentEditor {
   }
 
   void appendFiles(List<ChangelogFile> files) {
-    appendSegment(files, new Attributes(/* compacted= */ false, 0, 0, context.nowMicros()));
+    appendSegment(files, new Attributes(/* compacted= */ false, 0, 0, context.nowMicros(), 0));
   }
 
   void appendSegment(Segment original, List<ChangelogFile> files) {
-    appendSegment(files, Attributes.of(original));
+    appendSegment(files, Attributes.of(original).withClusterAge(0));
   }
 
   private void appendSegment(List<ChangelogFile> files, Attributes attributes) {
@@ -148,7 +162,8 @@ final class SegmentEditor {
                     /* compacted= */ true,
                     first.compacted() ? first.level() : 0,
                     compaction.map(Compaction::outputLevel).orElse(0),
-                    first.createdMicros()));
+                    first.createdMicros(),
+                    inputs.getLast().clusterAgeMicros()));
     segments.subList(start, start + inputs.size()).clear();
     segments.add(start, replacement);
     mergeSegments();
@@ -207,7 +222,8 @@ final class SegmentEditor {
             writeSegment(
                 streamFiles(inputs).toList(),
                 store.readFrontier(inputs.getLast()),
-                Attributes.of(inputs.getFirst())));
+                Attributes.of(inputs.getFirst())
+                    .withClusterAge(inputs.getLast().clusterAgeMicros())));
   }
 
   private Segment writeSegment(List<ChangelogFile> files, Frontier end, Attributes attributes) {
@@ -230,7 +246,10 @@ final class SegmentEditor {
         files.stream()
             .filter(file -> ObjectNames.isBorrowed(file.name()))
             .mapToLong(ChangelogFile::length)
-            .sum());
+            .sum(),
+        attributes.clusterAgeMicros() > 0
+            ? attributes.clusterAgeMicros()
+            : context.clusterAgeMicros());
   }
 
   private Stream<ChangelogFile> streamFiles(List<Segment> inputs) {

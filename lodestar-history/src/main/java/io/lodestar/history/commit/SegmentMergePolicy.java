@@ -79,7 +79,7 @@ public final class SegmentMergePolicy {
       long spanMicros = segment.maxTimestamp() - run.getFirst().minTimestamp();
       if (fileCount > MAX_FILE_COUNT
           || rangeCount > MAX_RANGE_COUNT
-          || spanMicros > retention.getGranularityMicros()) {
+          || spanMicros > retention.getSegmentSpanMicros()) {
         return Math.max(count, 1);
       }
     }

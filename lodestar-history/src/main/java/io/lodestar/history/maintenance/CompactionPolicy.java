@@ -82,7 +82,7 @@ public final class CompactionPolicy {
     bucketCount = head.table().bucketCount();
     targetFileBytes = options.targetFileBytes();
     windowBytes = Math.max(targetFileBytes, bucketCount * WINDOW_BYTES_PER_BUCKET);
-    long granularityMicros = Retention.of(head.table()).getGranularityMicros();
+    long granularityMicros = Retention.of(head.table()).getSegmentSpanMicros();
     maxTieredAgeMicros =
         Math.min(TimeUnit.MICROSECONDS.convert(options.compactionInterval()), granularityMicros);
     maxSpanMicros = Math.min(DAY_MICROS, granularityMicros / 2);

@@ -15,6 +15,8 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  * @param compactionLevel how often its changes were compacted, if they are to be compacted again; *
  *     0 for a tiered or a final segment
  * @param borrowedByteCount the length of the files that a restore has yet to copy
+ * @param clusterAgeMicros an age of the cluster by which all its changes were committed, or 0
+ *     before format version 5
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Segment(
@@ -29,7 +31,8 @@ public record Segment(
     long minTimestamp,
     long maxTimestamp,
     int compactionLevel,
-    long borrowedByteCount) {
+    long borrowedByteCount,
+    long clusterAgeMicros) {
   public boolean borrowsFiles() {
     return borrowedByteCount > 0;
   }
@@ -61,6 +64,7 @@ public record Segment(
         minTimestamp,
         maxTimestamp,
         compactionLevel,
-        borrowedByteCount);
+        borrowedByteCount,
+        clusterAgeMicros);
   }
 }

@@ -226,6 +226,7 @@ final class SummarizedTable extends SimulatedTable {
         minTimestamp,
         maxTimestamp,
         compactionLevel,
+        0,
         0);
   }
 }

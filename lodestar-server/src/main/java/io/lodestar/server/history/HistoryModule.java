@@ -7,6 +7,7 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.ErasureOption;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
@@ -17,6 +18,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.Retention;
 import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.commit.Commit;
+import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
 import io.lodestar.server.history.commit.LeaderSuccession;
@@ -30,15 +32,20 @@ import io.lodestar.server.history.repair.MetadataRepairer;
 import io.lodestar.server.history.state.HistoryCommand;
 import io.lodestar.server.history.state.HistoryState;
 import io.lodestar.server.history.store.StoreMonitor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Plugs the history state into the controller, and runs a {@link HistoryLeader} on its leader. */
 final class HistoryModule implements ControllerModule {
   private static final int MAX_RETAINED_TABLE_COUNT = 10_000;
+
+  /** Collection takes up to 2.5 plan lifetimes, and gets a quarter of the erasure time. */
+  private static final int MIN_PLAN_LIFETIMES_PER_ERASURE = 10;
 
   private final HistoryService service;
   private final HistoryState state = new HistoryState();
@@ -194,6 +201,8 @@ final class HistoryModule implements ControllerModule {
     return Map.of(
         Retention.OPTION,
         Retention::parse,
+        ErasureOption.NAME,
+        this::checkErasureTime,
         TableInfo.RESTORED_OPTION,
         HistoryModule::checkUuid,
         TableInfo.RESTORED_CUT_OPTION,
@@ -248,6 +257,18 @@ final class HistoryModule implements ControllerModule {
           RpcError.FAILED_PRECONDITION,
           "the retention of table '" + table.info().name() + "' was extended during an expiry");
     }
+  }
+
+  private void checkErasureTime(String text) {
+    Duration planLifetime = service.getNode().config().get(Settings.HISTORY_PLAN_LIFETIME);
+    checkArgument(
+        ErasureOption.parseMicros(text) / MIN_PLAN_LIFETIMES_PER_ERASURE
+            >= TimeUnit.MICROSECONDS.convert(planLifetime),
+        "table option '%s' is '%s'; expected at least %s times history.plan-lifetime, which is %ss",
+        ErasureOption.NAME,
+        text,
+        MIN_PLAN_LIFETIMES_PER_ERASURE,
+        planLifetime.toSeconds());
   }
 
   private static void checkUuid(String text) {

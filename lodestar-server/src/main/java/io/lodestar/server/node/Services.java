@@ -5,6 +5,7 @@ import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
+import io.lodestar.server.erasure.ShardEraser;
 import io.lodestar.server.expiry.ExpiryService;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.commit.RangeRewriter;
@@ -102,6 +103,7 @@ final class Services {
             storage.index(),
             new ColdHistory(history.getReader(), rebuildExecutor, storage.loop()),
             transfers);
+    var eraser = new ShardEraser(node, storage.log().wal());
     var shard =
         new Shard(
             storage.loop(),
@@ -111,10 +113,11 @@ final class Services {
             storage.log().wal(),
             storage.index(),
             storage.log().host(),
-            rebuilds,
+            eraser.wrapRecovery(rebuilds),
             shardTiering,
             storage.options());
     shard.addChangelogListener(shardTiering);
+    eraser.attachShard(shard);
     new ColumnRestorer(node, shard).scheduleCheck();
     new ClockChecker(shard, new ColdHistory(history.getReader(), auditExecutor, storage.loop()))
         .scheduleCheck();

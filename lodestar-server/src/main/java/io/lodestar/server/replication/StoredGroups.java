@@ -69,8 +69,8 @@ final class StoredGroups {
   List<Long> listGroupIds() {
     return wal.listGroups().stream()
         .map(GroupLog::getGroupId)
-        .filter(id -> id != TableWatermark.GROUP_ID)
         .map(id -> GroupIds.isCompanion(id) ? GroupIds.getCompanion(id) : id)
+        .filter(id -> id != TableWatermark.GROUP_ID)
         .distinct()
         .sorted()
         .toList();

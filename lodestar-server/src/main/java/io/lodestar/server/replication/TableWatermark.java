@@ -13,7 +13,8 @@ import io.lodestar.storage.wal.Wal;
  * current marks it like a replica. Runs on the shard's loop.
  */
 public final class TableWatermark {
-  static final long GROUP_ID = GroupIds.of(0, Integer.MAX_VALUE);
+  /** Its companion group holds the progress of erasure. */
+  public static final long GROUP_ID = GroupIds.of(0, Integer.MAX_VALUE);
 
   private final Wal wal;
   private boolean hasEarlierDataLoss;

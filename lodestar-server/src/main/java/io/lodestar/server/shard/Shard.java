@@ -345,6 +345,11 @@ public final class Shard {
     }
   }
 
+  /** Returns whether {@link #updateMetadata} has opened the buckets. */
+  public boolean hasMetadata() {
+    return metadataVersion >= 0;
+  }
+
   public boolean isClosed() {
     return closed;
   }

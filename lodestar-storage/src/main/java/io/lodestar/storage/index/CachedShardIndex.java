@@ -1,5 +1,7 @@
 package io.lodestar.storage.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
@@ -9,6 +11,7 @@ import io.lodestar.storage.disk.PendingCalls;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.StagingArea;
+import io.lodestar.storage.index.engine.ValueFilter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +20,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -245,6 +250,13 @@ final class CachedShardIndex implements ShardIndex {
     flushCallbacks.add(callback);
     flushBacklog = 1;
     requestFlush();
+  }
+
+  @Override
+  public BooleanSupplier startErasure(int tableId, @Nullable ValueFilter filter) {
+    var erasure = new AtomicReference<BooleanSupplier>(() -> false);
+    flush(() -> erasure.set(engine.startErasure(tableId, filter)));
+    return () -> requireNonNull(erasure.get()).getAsBoolean();
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.lodestar.storage.index;
 
+import io.lodestar.storage.index.engine.ValueFilter;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The indexes of one shard's buckets, which share a write buffer, a row cache and their flushes.
  * Every method and callback runs on the shard's event loop. No callback runs inside a call to the
@@ -59,6 +63,15 @@ public interface ShardIndex {
 
   /** Starts to shrink the row cache if its limit has fallen. Puts and reads do so too. */
   void evictExcessRows();
+
+  /**
+   * Flushes, and then removes from the files every row and key of the table that is replaced or
+   * deleted now, or whose bucket was dropped.
+   *
+   * @param filter applies to the table's stored values from then on
+   * @return tells whether that is durable. It must be polled, since each call resumes the work.
+   */
+  BooleanSupplier startErasure(int tableId, @Nullable ValueFilter filter);
 
   IndexStatistics getStatistics();
 

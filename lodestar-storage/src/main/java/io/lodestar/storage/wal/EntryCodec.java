@@ -28,16 +28,27 @@ public final class EntryCodec implements CompressedPayload.Codec {
   /** Grows with each training in the cluster. It is not stored. */
   private final long generation;
 
+  private final boolean isPrivate;
   private final int hashCode;
 
-  private EntryCodec(SymbolTable table, long generation) {
+  private EntryCodec(SymbolTable table, long generation, boolean isPrivate) {
+    this.isPrivate = isPrivate;
     this.table = table;
     this.generation = generation;
     hashCode = Arrays.hashCode(table.getSymbols());
   }
 
   static EntryCodec create(SymbolTable table, long generation) {
-    return INTERNER.intern(new EntryCodec(table, generation));
+    return INTERNER.intern(new EntryCodec(table, generation, /* isPrivate= */ false));
+  }
+
+  /** Returns a codec with fragments of values that will be erased, which no peer may store. */
+  static EntryCodec createPrivate(SymbolTable table, long generation) {
+    return new EntryCodec(table, generation, /* isPrivate= */ true);
+  }
+
+  boolean isPrivate() {
+    return isPrivate;
   }
 
   /** Reverses {@link #write}. */

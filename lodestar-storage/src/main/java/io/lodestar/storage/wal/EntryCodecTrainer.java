@@ -1,10 +1,12 @@
 package io.lodestar.storage.wal;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.index.engine.SymbolTable;
 import io.lodestar.storage.index.runs.SymbolTrainer;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +29,16 @@ final class EntryCodecTrainer {
   private final Executor executor;
   private final int sampleLength;
   private @Nullable ByteWriter sample = new ByteWriter(0);
+
+  /** Fills beside {@link #sample}, from the erasable groups. The one that is full first is used. */
+  private ByteWriter privateSample = new ByteWriter(0);
+
   private int entryCount;
   private int segmentCount;
   private long lastGeneration;
+  private long minGeneration;
+  private boolean prefersPrivateCodec;
+  private LongPredicate erasableGroups = _ -> false;
   private @Nullable EntryCodec codec;
 
   /** A finished training that {@link #startSegment} has not taken yet. */
@@ -41,45 +50,72 @@ final class EntryCodecTrainer {
     sampleLength = Math.min(MAX_SAMPLE_LENGTH, segmentSize / 8);
   }
 
-  void offerPayload(byte[] payload) {
-    ByteWriter current = sample;
-    if (current == null || ++entryCount % SAMPLING_INTERVAL != 0) {
+  void setErasableGroups(LongPredicate groupIds) {
+    erasableGroups = groupIds;
+  }
+
+  /** Forgets the codec, the sample and any training in progress, and starts a new sample. */
+  void discardCodec() {
+    codec = null;
+    minGeneration = ++lastGeneration;
+    startSample();
+  }
+
+  void offerPayload(long groupId, byte[] payload) {
+    if (sample == null || ++entryCount % SAMPLING_INTERVAL != 0) {
       return;
     }
+    boolean isPrivate = erasableGroups.test(groupId);
+    ByteWriter current = isPrivate ? privateSample : sample;
     current.writeBytes(payload, 0, Math.min(payload.length, MAX_PART_LENGTH));
     if (current.getLength() >= sampleLength) {
       sample = null;
+      prefersPrivateCodec = isPrivate;
       long generation = ++lastGeneration;
-      executor.execute(() -> training.set(trainCodec(current.getArray(), generation)));
+      executor.execute(() -> training.set(trainCodec(current.getArray(), generation, isPrivate)));
     }
   }
 
   /** Takes the codec of an entry that a leader has compressed. */
   void offerCodec(EntryCodec offered) {
+    if (sample == null ? prefersPrivateCodec : privateSample.getLength() > sample.getLength()) {
+      return;
+    }
     if (codec == null ? offered.getGeneration() >= lastGeneration : offered.supersedes(codec)) {
       codec = offered;
       lastGeneration = Math.max(lastGeneration, offered.getGeneration());
       segmentCount = 0;
       sample = null;
+      prefersPrivateCodec = false;
     }
   }
 
   /** Returns the codec of a new segment, or null if the entries are not worth compressing. */
   @Nullable EntryCodec startSegment() {
     Training finished = training.getAndSet(null);
-    if (finished != null && (codec == null || finished.codec().supersedes(codec))) {
+    if (finished != null
+        && finished.codec().getGeneration() >= minGeneration
+        && (codec == null || finished.codec().supersedes(codec))) {
       codec = finished.isWorthwhile() ? finished.codec() : null;
     }
     if (++segmentCount % SEGMENTS_PER_TRAINING == 0 && sample == null) {
-      sample = new ByteWriter(0);
+      startSample();
     }
     return codec;
   }
 
+  private void startSample() {
+    sample = new ByteWriter(0);
+    privateSample = new ByteWriter(0);
+  }
+
   /** Trains on one half of the sample, and tests on the other. */
-  private Training trainCodec(byte[] bytes, long generation) {
+  private Training trainCodec(byte[] bytes, long generation, boolean isPrivate) {
+    SymbolTable table = SymbolTrainer.trainTable(bytes, sampleLength / 2);
     var candidate =
-        EntryCodec.create(SymbolTrainer.trainTable(bytes, sampleLength / 2), generation);
+        isPrivate
+            ? EntryCodec.createPrivate(table, generation)
+            : EntryCodec.create(table, generation);
     byte[] secondHalf = Arrays.copyOfRange(bytes, sampleLength / 2, sampleLength);
     return new Training(candidate, candidate.tryEncode(secondHalf, new ByteWriter()));
   }

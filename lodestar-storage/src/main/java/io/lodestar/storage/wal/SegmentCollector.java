@@ -37,6 +37,7 @@ final class SegmentCollector {
   private final SegmentFiles files;
   private final Collection<SharedGroupLog> groups;
   private final GroupCommitter committer;
+  private final SegmentEraser eraser;
   private final EventLoop loop;
   private final Executor executor;
   private final BiConsumer<String, Throwable> failureHandler;
@@ -75,6 +76,11 @@ final class SegmentCollector {
     this.loop = loop;
     this.executor = executor;
     this.failureHandler = failureHandler;
+    eraser = new SegmentEraser(log, files, committer, loop);
+  }
+
+  WalErasure startErasure() {
+    return eraser.startErasure();
   }
 
   /** Estimates the space for further records, without the reserve. */
@@ -145,6 +151,9 @@ final class SegmentCollector {
       stopCallback.run();
       return;
     }
+    if (eraser.tryRunStep(hasSpaceForErasure(), this::runStep)) {
+      return;
+    }
     List<WalSegment> obsoleteSegments = new ArrayList<>();
     for (WalSegment segment : log.getSegments()) {
       if (!isSealed(segment) || segment.liveBytes > 0 || segment.readerCount > 0) {
@@ -163,6 +172,10 @@ final class SegmentCollector {
     }
   }
 
+  private boolean hasSpaceForErasure() {
+    return !getSpacePressure().isAtLeast(SpacePressure.DISK_FULL);
+  }
+
   private boolean isSealed(WalSegment segment) {
     return segment.header.sequence() < WalSegment.getSequence(log.getSyncedPosition());
   }
@@ -172,7 +185,8 @@ final class SegmentCollector {
    * unless it holds back much garbage behind it.
    */
   private boolean shouldRelocate(WalSegment segment) {
-    if (segment.liveBytes <= config.segmentSize() / 8) {
+    if (segment.liveBytes <= config.segmentSize() / 8
+        || (eraser.isExpedited(segment) && hasSpaceForErasure())) {
       return true;
     }
     SpacePressure pressure = getSpacePressure();
@@ -210,10 +224,15 @@ final class SegmentCollector {
   private void recycleSegments(List<WalSegment> segments) {
     segments.forEach(log::removeSegment);
     for (WalSegment segment : segments) {
+      boolean mayRecycle = eraser.mayRecycle(segment);
       executor.execute(
           () -> {
             try {
-              files.recycleSegment(segment);
+              if (mayRecycle) {
+                files.recycleSegment(segment);
+              } else {
+                files.deleteSegment(segment);
+              }
             } catch (IOException | RuntimeException e) {
               failureHandler.accept("a WAL segment could not be deleted", e);
             }

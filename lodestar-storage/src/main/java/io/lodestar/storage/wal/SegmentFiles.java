@@ -196,17 +196,36 @@ final class SegmentFiles {
 
   /** Durably removes a segment, so that removals in ascending order leave no gap after a crash. */
   void recycleSegment(WalSegment segment) throws IOException {
+    adoptSpare(renameToSpare(segment));
+  }
+
+  /** Like {@link #recycleSegment}, but durably deletes the file. */
+  void deleteSegment(WalSegment segment) throws IOException {
+    // The deleter truncates the file, which a power loss must not turn into a short segment.
+    deleter.deleteFile(renameToSpare(segment));
+    syncDirectory();
+  }
+
+  private Path renameToSpare(WalSegment segment) throws IOException {
     segment.getFile().close();
     Path spare = newSparePath();
     disk.renameFile(getSegmentPath(segment.header.sequence()), spare);
     syncDirectory();
-    adoptSpare(spare);
+    return spare;
   }
 
   /** Deletes the spare files beyond {@code keptCount}. */
   void deleteSpares(int keptCount) throws IOException {
     for (Path path; spareFiles.size() > keptCount && (path = spareFiles.poll()) != null; ) {
-      deleter.deleteFile(path);
+      try {
+        deleter.deleteFile(path);
+      } catch (IOException e) {
+        // An erasure must find it.
+        if (disk.exists(path)) {
+          spareFiles.add(path);
+        }
+        throw e;
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence of segments, and the records that wait for the next flush. Owned by the loop. */
@@ -28,6 +29,10 @@ final class SegmentLog {
   private final Int2ObjectLinkedOpenHashMap<WalSegment> segments =
       new Int2ObjectLinkedOpenHashMap<>();
   private WalSegment activeSegment;
+
+  /** The length from which the active segment takes no more records. */
+  private int activeSegmentLimit;
+
   private List<Chunk> chunks = new ArrayList<>();
   private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
   private long syncedPosition;
@@ -36,6 +41,7 @@ final class SegmentLog {
   /** The last of {@code recoveredSegments} is the new, empty active segment. */
   SegmentLog(int segmentSize, List<WalSegment> recoveredSegments) {
     this.segmentSize = segmentSize;
+    activeSegmentLimit = segmentSize;
     recoveredSegments.forEach(segment -> segments.put(segment.header.sequence(), segment));
     activeSegment = recoveredSegments.getLast();
     syncedPosition = activeSegment.getEndPosition();
@@ -44,6 +50,23 @@ final class SegmentLog {
   /** Makes later segments compress their data entries, once {@code newTrainer} has a codec. */
   void enableCompression(EntryCodecTrainer newTrainer) {
     trainer = newTrainer;
+  }
+
+  void setErasableGroups(LongPredicate groupIds) {
+    if (trainer != null) {
+      trainer.setErasableGroups(groupIds);
+    }
+  }
+
+  void discardSymbols() {
+    if (trainer != null) {
+      trainer.discardCodec();
+    }
+  }
+
+  /** Makes the next record start a segment. */
+  void endActiveSegment() {
+    activeSegmentLimit = 0;
   }
 
   /** Appends a record whose body is {@code payload}, and returns its position. */
@@ -71,7 +94,7 @@ final class SegmentLog {
     boolean isCompressed =
         (type == RecordFormat.ENTRY || type == RecordFormat.MOVED_ENTRY)
             && entryType == GroupLog.DATA_TYPE
-            && tryCompress(payload, compressed, buffer);
+            && tryCompress(groupId, payload, compressed, buffer);
     if (!isCompressed) {
       buffer.writeBytes(payload);
     }
@@ -84,10 +107,14 @@ final class SegmentLog {
         sequence);
   }
 
-  /** Returns null unless the entry at {@code position} is compressed, and in the newest chunk. */
+  /**
+   * Returns null unless the entry at {@code position} is compressed for peers too, and in the
+   * newest chunk.
+   */
   @Nullable CompressedPayload copyCompressedPayload(long position) {
     if (chunks.isEmpty()
         || activeSegment.codec == null
+        || activeSegment.codec.isPrivate()
         || WalSegment.getSequence(position) != activeSegment.header.sequence()) {
       return null;
     }
@@ -211,11 +238,11 @@ final class SegmentLog {
   }
 
   private boolean tryCompress(
-      byte[] payload, @Nullable CompressedPayload compressed, ByteWriter buffer) {
+      long groupId, byte[] payload, @Nullable CompressedPayload compressed, ByteWriter buffer) {
     if (trainer == null) {
       return false;
     }
-    trainer.offerPayload(payload);
+    trainer.offerPayload(groupId, payload);
     if (compressed != null && compressed.codec() instanceof EntryCodec codec) {
       if (codec.equals(activeSegment.codec)) {
         buffer.writeBytes(compressed.array(), compressed.offset(), compressed.length());
@@ -246,7 +273,8 @@ final class SegmentLog {
 
   /** A record never spans segments: the last one of a segment extends it by as much as needed. */
   private ByteWriter getBuffer() {
-    if (activeSegment.length >= segmentSize) {
+    if (activeSegment.length >= activeSegmentLimit) {
+      activeSegmentLimit = segmentSize;
       SegmentHeader previous = activeSegment.header;
       var header =
           new SegmentHeader(

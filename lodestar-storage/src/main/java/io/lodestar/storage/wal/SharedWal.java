@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -214,6 +215,21 @@ public final class SharedWal implements Wal {
   @Override
   public long getLastSyncNanos() {
     return committer.getLastSyncNanos();
+  }
+
+  @Override
+  public WalErasure startErasure() {
+    return collector.startErasure();
+  }
+
+  @Override
+  public void setErasableGroups(LongPredicate groupIds) {
+    log.setErasableGroups(groupIds);
+  }
+
+  @Override
+  public void discardSymbols() {
+    log.discardSymbols();
   }
 
   @Override

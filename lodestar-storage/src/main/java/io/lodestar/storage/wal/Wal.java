@@ -2,6 +2,7 @@ package io.lodestar.storage.wal;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,18 @@ public interface Wal {
 
   /** Returns how long the last flush waited for the disk, as opposed to the loop or a core. */
   long getLastSyncNanos();
+
+  /**
+   * Starts to delete every file that holds a record which is obsolete now, or the current symbols.
+   * Unless the result is expedited, the segments go only once they are no longer needed.
+   */
+  WalErasure startErasure();
+
+  /** Keeps the entries of {@code groupIds} out of the new symbols that spread to other nodes. */
+  void setErasableGroups(LongPredicate groupIds);
+
+  /** Makes later segments wait for new symbols. */
+  void discardSymbols();
 
   /** Syncs, closes the files and runs {@code callback}. No other call may follow. */
   void close(Runnable callback);

@@ -22,6 +22,9 @@ class WalModelTest {
   private static final int GROUP_COUNT = 5;
   private static final long COMPRESSION_SEED = 1_000_000;
 
+  /** Seeds from this one on also start erasures, and compress. */
+  private static final long ERASURE_SEED = 2_000_000;
+
   /** Stops the process in the middle of a blocking task. */
   private static final class CrashError extends Error {
     private static final long serialVersionUID = 1L;
@@ -34,6 +37,7 @@ class WalModelTest {
   private final List<Map<Long, GroupModel>> states = new ArrayList<>(List.of(Map.of()));
 
   private int syncedStateIndex;
+  private boolean startsErasures;
 
   static LongStream listSeeds() {
     // These seeds once lost all entries of a group without replay noticing.
@@ -41,7 +45,8 @@ class WalModelTest {
     return Streams.concat(
         LongStream.of(304, 433, 721),
         LongStream.range(0, seedCount),
-        LongStream.range(COMPRESSION_SEED, COMPRESSION_SEED + seedCount));
+        LongStream.range(COMPRESSION_SEED, COMPRESSION_SEED + seedCount),
+        LongStream.range(ERASURE_SEED, ERASURE_SEED + seedCount / 2));
   }
 
   @ParameterizedTest
@@ -102,6 +107,7 @@ class WalModelTest {
     if (seed >= COMPRESSION_SEED) {
       fixture.enableCompression();
     }
+    startsErasures = seed >= ERASURE_SEED;
     random = fixture.random;
     fixture.open();
     continueFrom(Map.of());
@@ -165,6 +171,9 @@ class WalModelTest {
       if (random.nextInt(5) == 0) {
         int stateIndex = states.size() - 1;
         fixture.wal.sync(() -> syncedStateIndex = stateIndex);
+      }
+      if (startsErasures && random.nextInt(60) == 0) {
+        fixture.wal.startErasure().expedite();
       }
       startRead(groupId);
       fixture.environment.advanceTime(Duration.ofMillis(random.nextInt(50)));

@@ -49,6 +49,7 @@ public final class TableMaintenance {
   private final LostObjectTracker lostObjects;
   private final ExpiryPreparer expiry;
   private final BaseCopier baseCopier;
+  private final PastBaseWriter pastBases;
   private final Map<List<Base>, CompletableFuture<Empty>> baseCommits = new HashMap<>();
   private long polledSequence;
   private int baseJobCount;
@@ -70,6 +71,7 @@ public final class TableMaintenance {
     metadataRepairer = new MetadataRepairer(context, publisher, jobStamps, this::onRepairFailure);
     lostObjects = new LostObjectTracker(context, publisher, dispatcher, repairer, metadataRepairer);
     baseCopier = new BaseCopier(context, publisher, dispatcher, jobStamps);
+    pastBases = new PastBaseWriter(context, publisher, dispatcher, jobStamps);
     expiry = new ExpiryPreparer(context, publisher, repairer, cuts);
     String suffix = " of table '" + publisher.getTable().name() + "'";
     long tickNanos = context.getService().getTickNanos();
@@ -165,9 +167,10 @@ public final class TableMaintenance {
 
   private void pollExpiry(Head head, long nowMicros) {
     // The head's definition can be older, and with it a retention that was since extended.
+    Retention retention = Retention.of(publisher.getTable());
     Retention.Cutoff cutoff =
-        Retention.of(publisher.getTable())
-            .getCutoff(nowMicros, context.getController().getAgeMicros());
+        retention.getCutoff(nowMicros, context.getController().getAgeMicros());
+    pastBases.poll(head, retention, cutoff);
     expiry.poll(head, cutoff, dispatcher.countBackgroundWorkers());
     if (expiry.hasUpdate()) {
       expiring = true;

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +146,16 @@ public interface IndexEngine extends AutoCloseable {
 
   /** Merges all runs of {@code partition}, which drops its tombstones. Does not block. */
   void requestFullMerge(Partition partition);
+
+  /**
+   * Rewrites the table's runs without their replaced rows, tombstones and symbols, and deletes
+   * every file that held those or a dropped partition. No commit may be in progress. Does not
+   * block.
+   *
+   * @param filter applies to the table's values from now on
+   * @return tells whether that is durable. It must be polled, since each call resumes the work.
+   */
+  BooleanSupplier startErasure(int tableId, @Nullable ValueFilter filter);
 
   Statistics getStatistics();
 

@@ -89,8 +89,9 @@ final class MergePolicy {
       RunFile file = run.getFile();
       if (run.getRange() == null
           && Merge.getLength(List.of(run)) <= maxLength
-          && file.getLength() > MIN_SPARSE_FILE_LENGTH
-          && 4 * file.getLiveLength() < file.getLength()) {
+          && (file.mustBeVacated
+              || (file.getLength() > MIN_SPARSE_FILE_LENGTH
+                  && 4 * file.getLiveLength() < file.getLength()))) {
         return List.of(run);
       }
     }

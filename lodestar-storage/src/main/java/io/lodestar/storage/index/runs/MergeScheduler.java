@@ -1,21 +1,26 @@
 package io.lodestar.storage.index.runs;
 
 import com.google.common.primitives.Booleans;
+import com.google.common.primitives.Longs;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowIterator;
+import io.lodestar.storage.index.engine.ValueFilter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +43,12 @@ final class MergeScheduler {
   private final BlockIndexCache blockIndexes;
   private final FilterCache filters;
   private final TableCompressors compressors;
+  private final RunEraser eraser;
   private final boolean[] hasJob = new boolean[SIZE_CLASS_LIMITS.length];
+
+  /** By size class, the number of the last erasure before its job was planned. */
+  private final long[] jobErasureNumbers = new long[SIZE_CLASS_LIMITS.length];
+
   private final AtomicBoolean isPlanningScheduled = new AtomicBoolean();
   private final AtomicLong mergedBytes = new AtomicLong();
   private volatile IndexEngine.CorruptionListener listener = (partition, cause) -> {};
@@ -70,6 +80,21 @@ final class MergeScheduler {
     this.catalog = catalog;
     this.blockIndexes = blockIndexes;
     this.filters = filters;
+    eraser = new RunEraser(directory, catalog, compressors);
+  }
+
+  /** See {@link IndexEngine#startErasure}. */
+  BooleanSupplier startErasure(int tableId, @Nullable ValueFilter filter) {
+    RunEraser.Erasure erasure = eraser.startErasure(tableId, filter);
+    schedulePlanning();
+    return () -> {
+      if (erasure.isDone()) {
+        return true;
+      }
+      // The deletion of a file starts no planning.
+      schedulePlanning();
+      return false;
+    };
   }
 
   void start(IndexEngine.CorruptionListener corruptionListener) {
@@ -117,6 +142,10 @@ final class MergeScheduler {
     MetadataLoad.runAll(loads, this::reportCorruption);
     isLoadingMetadata = false;
     compressors.removeDroppedTables(catalog.getPartitions());
+    long erasureNumber = compressors.getLastErasureNumber();
+    Arrays.setAll(
+        jobErasureNumbers, index -> hasJob[index] ? jobErasureNumbers[index] : erasureNumber);
+    eraser.requestMerges(Longs.min(jobErasureNumbers));
     // The partitions with the most runs are the ones that slow reads and stall writes.
     List<Map.Entry<RunPartition, List<Run>>> candidates = new ArrayList<>();
     catalog.getPartitions().forEach(each -> candidates.add(Map.entry(each, each.getRuns())));
@@ -170,7 +199,14 @@ final class MergeScheduler {
               symbols == null ? null : symbols.getTable());
       if (rows != null) {
         boolean includesBase = inputs.getLast().equals(runs.getLast());
-        merges.add(new Merge(partition, inputs, rows, includesBase, compressor, symbols));
+        merges.add(
+            new Merge(
+                partition,
+                inputs,
+                rows,
+                includesBase,
+                inputs.size() == runs.size() ? compressor : compressor.limitTo(inputs),
+                symbols));
         if (inputs.size() == runs.size()) {
           partition.isFullMergeRequested = false;
         }

@@ -38,6 +38,12 @@ final class Run {
   /** Whether a merge has claimed the run. Confined to the merge executor. */
   boolean isMerging;
 
+  /**
+   * The run has nothing that the shard's erasures up to this number remove from its table. It is 0
+   * after a restart, and set before the run is published.
+   */
+  long erasureNumber;
+
   /** The caller holds the first reference. */
   Run(
       RunFile file,

@@ -8,6 +8,7 @@ import io.lodestar.storage.index.engine.CorruptIndexException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -65,6 +66,28 @@ final class RunDirectory {
 
   Path getPath(long fileId) {
     return path.resolve(String.format(Locale.ROOT, "%012d.run", fileId));
+  }
+
+  synchronized long getNextFileId() {
+    return nextFileId;
+  }
+
+  Collection<RunFile> getFiles() {
+    return openFiles.values();
+  }
+
+  /** Repeats the deletions that have failed, and makes all deletions durable. */
+  synchronized void syncDeletions() throws IOException {
+    checkOpen();
+    try (var _ = calls.beginCall()) {
+      for (String name : disk.listDirectory(path)) {
+        Matcher matcher = FILE_NAME.matcher(name);
+        if (matcher.matches() && !openFiles.containsKey(Long.parseLong(matcher.group(1)))) {
+          deleter.deleteFile(path.resolve(name));
+        }
+      }
+      disk.syncDirectory(path);
+    }
   }
 
   long getTotalLength() {

@@ -15,6 +15,7 @@ import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.RowLookup;
 import io.lodestar.storage.index.engine.StagingArea;
+import io.lodestar.storage.index.engine.ValueFilter;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +26,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -196,6 +199,11 @@ public final class RunEngine implements IndexEngine {
   public void requestFullMerge(Partition partition) {
     ((RunPartition) partition).isFullMergeRequested = true;
     merges.schedulePlanning();
+  }
+
+  @Override
+  public BooleanSupplier startErasure(int tableId, @Nullable ValueFilter filter) {
+    return merges.startErasure(tableId, filter);
   }
 
   @Override

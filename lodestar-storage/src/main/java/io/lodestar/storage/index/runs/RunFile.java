@@ -38,6 +38,9 @@ final class RunFile {
 
   private volatile long length;
 
+  /** Whether an erasure waits for the deletion of the file. Confined to the merge executor. */
+  boolean mustBeVacated;
+
   /** The caller holds the first reference. */
   RunFile(RunDirectory directory, long id, DiskFile file, boolean isDirect, long length) {
     this.isDirect = isDirect;

@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.storage.index.engine.SymbolTable;
+import io.lodestar.storage.index.engine.ValueFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,8 @@ final class RunWriter implements AutoCloseable {
   private final RunDirectory directory;
   private final boolean bypassesCache;
   private final ByteWriter encodedValue = new ByteWriter(0);
+  private final ByteWriter filteredValue = new ByteWriter(0);
+  private final ByteWriter decodedRow = new ByteWriter(0);
   private final List<Run> runs = new ArrayList<>();
   private @Nullable SectionWriter output;
   private long writtenLength;
@@ -40,6 +43,7 @@ final class RunWriter implements AutoCloseable {
   private @Nullable SymbolTable symbols;
   private @Nullable RunFile symbolFile;
   private @Nullable TableCompressor compressor;
+  private @Nullable ValueFilter valueFilter;
 
   /** Not null while {@link #compressor} needs a sample, which may span the runs of its table. */
   private @Nullable ByteWriter sample;
@@ -83,6 +87,7 @@ final class RunWriter implements AutoCloseable {
       sample = tableCompressor.needsSample() ? new ByteWriter(0) : null;
     }
     compressor = tableCompressor;
+    valueFilter = tableCompressor.getFilter();
   }
 
   /** Appends a row in {@link RowLayout}. */
@@ -96,15 +101,27 @@ final class RunWriter implements AutoCloseable {
         (int) sortKey == (int) RowLayout.hashKey(array, keyOffset, keyLength),
         "sortKey=%s is not that of its key",
         sortKey);
+    filteredValue.clear();
+    if (valueFilter != null
+        && length > 0
+        && valueFilter.tryFilterValue(array, keyOffset + keyLength, length, filteredValue)) {
+      encodeRow(array, offset, filteredValue.getArray(), 0, filteredValue.getLength());
+    } else {
+      encodeRow(array, offset, array, keyOffset + keyLength, length);
+    }
+  }
+
+  private void encodeRow(byte[] row, int offset, byte[] value, int valueOffset, int length)
+      throws IOException {
     if (sample != null) {
-      sampleValue(sample, array, keyOffset + keyLength, length);
+      sampleValue(sample, value, valueOffset, length);
     }
     if (symbols == null || length == 0) {
-      appendRow(array, offset, array, keyOffset + keyLength, length, length);
+      appendRow(row, offset, value, valueOffset, length, length);
     } else {
       encodedValue.clear();
-      symbols.encodeValue(array, keyOffset + keyLength, length, encodedValue);
-      appendRow(array, offset, encodedValue.getArray(), 0, encodedValue.getLength(), length);
+      symbols.encodeValue(value, valueOffset, length, encodedValue);
+      appendRow(row, offset, encodedValue.getArray(), 0, encodedValue.getLength(), length);
     }
   }
 
@@ -113,6 +130,10 @@ final class RunWriter implements AutoCloseable {
     int length = RowLayout.getValueLength(array, offset);
     if (symbols == null || length == 0) {
       addRow(array, offset);
+    } else if (valueFilter != null) {
+      decodedRow.clear();
+      symbols.decodeRow(array, offset, decodedRow);
+      addRow(decodedRow.getArray(), 0);
     } else {
       int valueOffset = offset + RowLayout.getLength(array, offset) - length;
       int decodedLength = SymbolTable.getDecodedLength(array, valueOffset);
@@ -147,7 +168,8 @@ final class RunWriter implements AutoCloseable {
             filter,
             symbols,
             symbolFile));
-    requireNonNull(compressor).recordWrittenRows(layout.rowLength());
+    runs.getLast().erasureNumber = requireNonNull(compressor).getErasureNumber();
+    compressor.recordWrittenRows(layout.rowLength());
     releaseSymbolFile();
   }
 

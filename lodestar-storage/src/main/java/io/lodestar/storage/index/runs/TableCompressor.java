@@ -2,8 +2,10 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.SymbolTable;
+import io.lodestar.storage.index.engine.ValueFilter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ final class TableCompressor {
   private static final int MAX_IMPORT_COUNT = 32;
 
   private final boolean isEnabled;
+  private final long erasureNumber;
+  private final @Nullable ValueFilter filter;
 
   /** The last symbols that came from peers, so that the ranges of one peer share theirs. */
   private final ArrayDeque<StoredSymbols> imports = new ArrayDeque<>(0);
@@ -36,9 +40,31 @@ final class TableCompressor {
   private long recoveredFileId;
 
   /** A compressor that is not enabled never asks for a sample, and so never has symbols. */
-  TableCompressor(boolean isEnabled) {
+  TableCompressor(boolean isEnabled, long erasureNumber, @Nullable ValueFilter filter) {
+    this.erasureNumber = erasureNumber;
+    this.filter = filter;
     this.isEnabled = isEnabled;
     nextSampleLength = isEnabled ? 0 : Long.MAX_VALUE;
+  }
+
+  /** Returns the number of the shard's last erasure before this compressor's first sample. */
+  long getErasureNumber() {
+    return erasureNumber;
+  }
+
+  /**
+   * Returns the compressor for a merge of only some runs of a bucket. If they precede an erasure,
+   * so does the output, and their replaced values must not become symbols.
+   */
+  TableCompressor limitTo(List<Run> inputs) {
+    long minNumber = inputs.stream().mapToLong(run -> run.erasureNumber).min().orElseThrow();
+    return minNumber >= erasureNumber
+        ? this
+        : new TableCompressor(/* isEnabled= */ false, minNumber, /* filter= */ null);
+  }
+
+  @Nullable ValueFilter getFilter() {
+    return filter;
   }
 
   /** Returns null if new runs are not compressed. */

@@ -71,6 +71,9 @@ public final class RandomRun {
     if (seed >= UpgradeRun.FIRST_SEED && seed < UpgradeRun.END_SEED) {
       return UpgradeRun.run(seed);
     }
+    if (seed >= ErasureRun.FIRST_SEED && seed < ErasureRun.END_SEED) {
+      return ErasureRun.run(seed);
+    }
     var simulation = new Simulation(seed);
     SplittableRandom random = simulation.getRandom();
     simulation
@@ -294,7 +297,7 @@ public final class RandomRun {
     return settings;
   }
 
-  private static Set<FaultKind> drawFaultKinds(RandomGenerator random) {
+  static Set<FaultKind> drawFaultKinds(RandomGenerator random) {
     Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
     // Later kinds are chosen by the seed's last digits, so that recorded seeds keep their
     // schedules.

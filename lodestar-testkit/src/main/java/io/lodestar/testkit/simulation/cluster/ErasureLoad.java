@@ -1,0 +1,372 @@
+package io.lodestar.testkit.simulation.cluster;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.lodestar.client.Assignment;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Row;
+import io.lodestar.client.StoredRow;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.parquet.RowCursor;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.PromiseViolation;
+import io.lodestar.testkit.verify.ValueSearcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes random values to a table with a retention, and checks which of them the disks and the blob
+ * store hold. Each row has at most one write in progress, so its current values are known.
+ */
+public final class ErasureLoad {
+  public static final String TABLE_NAME = "people";
+
+  private static final String COLUMNS =
+      "email BYTES, address BYTES, employer BYTES, phone BYTES, visits BIGINT, note STRING";
+
+  /** Makes the rows compressible, so that the WAL and the index adopt symbol tables. */
+  private static final String NOTE = "deliver to the side entrance, and ring twice. ".repeat(12);
+
+  /** The rows that share an employer, which then occurs often enough to become a symbol. */
+  private static final int ROWS_PER_EMPLOYER = 16;
+
+  private static final long LIVE = Long.MAX_VALUE;
+
+  /** The ids of a row's values. */
+  private record Person(int email, int address, int employer, int phone) {
+    IntStream streamValueIds() {
+      return IntStream.of(email, address, employer, phone);
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final ValueSearcher searcher;
+  private final Table table;
+
+  /** The rows without a write in progress. */
+  private final List<Person> idleRows = new ArrayList<>();
+
+  private final List<Integer> deletedEmails = new ArrayList<>();
+
+  /** By value id, how many rows have it, or get it by a write in progress. */
+  private final Multiset<Integer> referenceCounts = HashMultiset.create();
+
+  /** By value id, the true time at which the write that removed it last was acknowledged. */
+  private final List<Long> removalMicros = new ArrayList<>();
+
+  private final BitSet phones = new BitSet();
+  private int employer;
+  private int insertCount;
+  private int pendingCount;
+  private boolean isWriting;
+
+  public ErasureLoad(SimulatedCluster cluster, int bucketCount, Map<String, String> options) {
+    this.cluster = cluster;
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom().split();
+    searcher = new ValueSearcher(random);
+    TableSpec spec =
+        TableSpec.of(TABLE_NAME, Schema.parse(COLUMNS, "email"))
+            .withBucketCount(bucketCount)
+            .withOptions(options);
+    table = await(cluster.startClient(SimulatedCluster.TIMEOUT).client().createTableAsync(spec));
+    cluster.awaitHealthy();
+  }
+
+  public TableInfo getTable() {
+    return table.getInfo();
+  }
+
+  /** Inserts {@code rowCount} rows, and waits for their results. */
+  public void insertRows(int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      insertRow();
+    }
+    waitForResults();
+  }
+
+  /** Inserts, updates and deletes rows until {@link #stopWrites}. */
+  public void startWrites(Duration meanInterval) {
+    isWriting = true;
+    scheduleWrite(meanInterval);
+  }
+
+  public void stopWrites() {
+    isWriting = false;
+    waitForResults();
+  }
+
+  /** Deletes the rows of the first employer, whose name is in the first symbol tables. */
+  public void deleteOldestRows() {
+    int oldest = idleRows.stream().mapToInt(Person::employer).min().orElseThrow();
+    for (Person row : List.copyOf(idleRows)) {
+      if (row.employer() == oldest) {
+        idleRows.remove(row);
+        deleteRow(row);
+      }
+    }
+  }
+
+  /**
+   * Fails if a file has a value that was removed before {@code timestampMicros}.
+   *
+   * @param claim says in the failure why it may not
+   */
+  public void checkErasedBefore(long timestampMicros, String claim) {
+    readFiles()
+        .forEach(
+            (name, content) ->
+                searcher.findValues(content).stream()
+                    .filter(valueId -> removalMicros.get(valueId) < timestampMicros)
+                    .findFirst()
+                    .ifPresent(
+                        valueId -> {
+                          throw new PromiseViolation(
+                              "erasure: %s has %s %s, which was removed %s ms ago, although %s",
+                              name,
+                              phones.get(valueId) ? "phone" : "value",
+                              valueId,
+                              (simulation.getTrueTimeMicros() - removalMicros.get(valueId)) / 1000,
+                              claim);
+                        }));
+  }
+
+  /** Fails unless the search finds each live value in the blob store and on each replica's disk. */
+  public void checkLiveValuesAreFound() {
+    Multiset<Integer> nodeCounts = HashMultiset.create();
+    for (SimulatedNode node : cluster.getNodes()) {
+      findValues(readDisk(node)).stream().forEach(nodeCounts::add);
+    }
+    BitSet blobValueIds = findValues(cluster.getBlobs().getObjects());
+    for (int valueId = 0; valueId < removalMicros.size(); valueId++) {
+      if (removalMicros.get(valueId) == LIVE
+          && (!blobValueIds.get(valueId)
+              || nodeCounts.count(valueId) < getTable().replicaCount())) {
+        throw new PromiseViolation(
+            "erasure: the live value %s is on %s disks, and isInBlobStore=%s",
+            valueId, nodeCounts.count(valueId), blobValueIds.get(valueId));
+      }
+    }
+  }
+
+  /** Compares lookups and the rows of history with the acknowledged writes. */
+  public void checkRows() {
+    for (Person expected : idleRows) {
+      Row row = lookUpRow(expected.email()).orElse(null);
+      if (row == null
+          || !hasValue(row, "address", expected.address())
+          || !hasValue(row, "employer", expected.employer())) {
+        throw new PromiseViolation("P1: the lookup of %s returns %s", expected, row);
+      }
+    }
+    for (int email : deletedEmails) {
+      if (lookUpRow(email).isPresent()) {
+        throw new PromiseViolation("P1: the row of email=%s exists after its delete", email);
+      }
+    }
+    checkHistoryRows();
+  }
+
+  private void checkHistoryRows() {
+    RangeIndex index = new BlobChecker(cluster, getTable()).getReader().openIndex(getTable());
+    Head head = index.getHead();
+    Set<Person> missingRows = new HashSet<>(idleRows);
+    Map<Integer, Person> rowsByEmail = Maps.uniqueIndex(idleRows, Person::email);
+    for (int bucket = 0; bucket < getTable().bucketCount(); bucket++) {
+      try (RowCursor rows =
+          index.openRows(head.table().schema(), bucket, head.tiered().offsets()[bucket])) {
+        while (rows.next()) {
+          BitSet valueIds = findValues(rows, rows.getValueOffset(), rows.getValueLength());
+          int email = findValues(rows, rows.getKeyOffset(), rows.getKeyLength()).nextSetBit(0);
+          Person expected = rowsByEmail.get(email);
+          if (expected == null
+              || !missingRows.remove(expected)
+              || !valueIds.get(expected.address())
+              || !valueIds.get(expected.employer())) {
+            throw new PromiseViolation("P2: history has %s instead of %s", valueIds, expected);
+          }
+        }
+      } catch (IOException e) {
+        throw new PromiseViolation("P1: cannot read bucket %s of history: %s", bucket, e);
+      }
+    }
+    if (!missingRows.isEmpty()) {
+      throw new PromiseViolation("P1: history lacks %s", missingRows);
+    }
+  }
+
+  private BitSet findValues(RowCursor row, int offset, int length) {
+    return searcher.findValues(Arrays.copyOfRange(row.getArray(), offset, offset + length));
+  }
+
+  private BitSet findValues(Map<String, byte[]> files) {
+    var valueIds = new BitSet();
+    files.values().forEach(content -> valueIds.or(searcher.findValues(content)));
+    return valueIds;
+  }
+
+  private Map<String, byte[]> readFiles() {
+    Map<String, byte[]> files = new TreeMap<>(cluster.getBlobs().getObjects());
+    cluster.getNodes().forEach(node -> files.putAll(readDisk(node)));
+    return files;
+  }
+
+  /** The disk of a node that has left the cluster is its operator's to wipe. */
+  private static Map<String, byte[]> readDisk(SimulatedNode node) {
+    Map<String, byte[]> files = new TreeMap<>();
+    if (!node.isRemoved()) {
+      MemoryDisk disk = node.getDisk().copy();
+      for (Path file : disk.listAllFiles()) {
+        try {
+          files.put(node + ":" + file, disk.readFile(file));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return files;
+  }
+
+  private boolean hasValue(Row row, String column, int valueId) {
+    return Arrays.equals((byte[]) row.getValue(column), searcher.getValue(valueId));
+  }
+
+  private Optional<Row> lookUpRow(int email) {
+    return await(table.lookupRowAsync(toKey(email))).map(StoredRow::row);
+  }
+
+  private void scheduleWrite(Duration meanInterval) {
+    simulation.schedule(
+        Duration.ofNanos((long) (random.nextExponential() * meanInterval.toNanos())),
+        () -> {
+          if (isWriting) {
+            submitRandomWrite();
+            scheduleWrite(meanInterval);
+          }
+        });
+  }
+
+  private void submitRandomWrite() {
+    int choice = random.nextInt(4);
+    if (choice == 0 || idleRows.isEmpty()) {
+      insertRow();
+      return;
+    }
+    Person row = idleRows.remove(random.nextInt(idleRows.size()));
+    if (choice == 1) {
+      deleteRow(row);
+      return;
+    }
+    var updated = new Person(row.email(), createValue(), row.employer(), row.phone());
+    Assignment address = Assignment.setValue("address", searcher.getValue(updated.address()));
+    submitWrite(() -> Write.update(toKey(row.email()), address), row, updated);
+  }
+
+  private void insertRow() {
+    if (insertCount++ % ROWS_PER_EMPLOYER == 0) {
+      employer = createValue();
+    }
+    var row = new Person(createValue(), createValue(), employer, createValue());
+    phones.set(row.phone());
+    submitWrite(() -> Write.upsert(toRow(row)), null, row);
+  }
+
+  private void deleteRow(Person row) {
+    deletedEmails.add(row.email());
+    submitWrite(() -> Write.delete(toKey(row.email())), row, null);
+  }
+
+  private void submitWrite(Supplier<Write> write, @Nullable Person before, @Nullable Person after) {
+    pendingCount++;
+    if (after != null) {
+      after.streamValueIds().forEach(this::addReference);
+    }
+    writeUntilAnswered(write)
+        .thenRun(
+            () -> {
+              pendingCount--;
+              if (before != null) {
+                before.streamValueIds().forEach(this::removeReference);
+              }
+              if (after != null) {
+                idleRows.add(after);
+              }
+            });
+  }
+
+  /** Every write is idempotent, so one without a result is repeated. */
+  private CompletableFuture<WriteResult> writeUntilAnswered(Supplier<Write> write) {
+    return table
+        .writeAsync(write.get())
+        .exceptionallyCompose(
+            failure -> {
+              RecordingClient.checkFailure(
+                  simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
+              return writeUntilAnswered(write);
+            });
+  }
+
+  private int createValue() {
+    removalMicros.add(LIVE);
+    return searcher.createValue();
+  }
+
+  private void addReference(int valueId) {
+    referenceCounts.add(valueId);
+    removalMicros.set(valueId, LIVE);
+  }
+
+  private void removeReference(int valueId) {
+    if (referenceCounts.remove(valueId, 1) == 1) {
+      removalMicros.set(valueId, simulation.getTrueTimeMicros());
+    }
+  }
+
+  private Row toKey(int email) {
+    return Row.of("email", searcher.getValue(email));
+  }
+
+  private Row toRow(Person person) {
+    return toKey(person.email())
+        .withValue("address", searcher.getValue(person.address()))
+        .withValue("employer", searcher.getValue(person.employer()))
+        .withValue("phone", searcher.getValue(person.phone()))
+        .withValue("visits", 1L)
+        .withValue("note", NOTE);
+  }
+
+  private void waitForResults() {
+    cluster.pollUntil("the writes of '" + TABLE_NAME + "' are answered", () -> pendingCount == 0);
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.await("a call completes", SimulatedCluster.TIMEOUT.multipliedBy(2), future);
+  }
+}
