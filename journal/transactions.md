@@ -84,7 +84,7 @@ After such a loss only at-most-once, the guards and liveness are checked.
 | 3,000 | `271de6ac`, with all of the fixes | 0 | |
 | 2,000 | `576b8718` | 4 | The [loss plan's ranges](declared-loss.md#finished-transactions-that-lose-a-part) ended too early. Three were traced. |
 | 20,000 | `28bd3e02`, with published cuts | 0 | |
-| 8,000 | `b6194096`, with the new shard cycle | 1 | A restore was refused in seed 41006786: `CutGroups` takes an unverified cluster time, which is a lower bound and was 0, as the upper bound of a cut. This is not fixed. |
+| 8,000 | `b6194096`, with the new shard cycle | 1 | A restore was refused in seed 41006786: `CutGroups` takes an unverified cluster time, which is a lower bound and was 0, as the upper bound of a cut. [It is fixed](bugs/cut-with-unverified-time.md). |
 
 **An operator's commit applied a part twice** (seed 40116342). The runbook said to commit a transaction in doubt if any bucket had applied its part. But a delayed copy of a prepare can arrive after its own bucket's release, while
 another bucket still has its offset. A coordinator is safe from that, since its commit names the prepare's log index; the operator had lost those with the decision. A commit now carries a digest of all indexes. With it the command proves the outcome

@@ -16,6 +16,7 @@ import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.TableStore;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerContext;
@@ -23,6 +24,7 @@ import io.lodestar.server.history.state.HistoryCommand;
 import io.lodestar.server.history.state.HistoryState;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +117,12 @@ public final class LeaderContext {
   /** Returns the cluster time, or a lower bound of it. */
   public long getTimeMicros() {
     return service.getNode().clock().readTime().micros();
+  }
+
+  /** Returns the cluster time, or nothing while only a lower bound of it is known. */
+  public OptionalLong findVerifiedTimeMicros() {
+    ClusterClock.Reading now = service.getNode().clock().readTime();
+    return now.verified() ? OptionalLong.of(now.micros()) : OptionalLong.empty();
   }
 
   public HistoryOptions getOptions() {

@@ -77,7 +77,8 @@ final class CutGroup {
   }
 
   private long getGapMicros(int index) {
-    return pendingRequests.get(index + 1).cut().maxTimestamp()
-        - pendingRequests.get(index - 1).cut().maxTimestamp();
+    return Math.abs(
+        pendingRequests.get(index + 1).cut().maxTimestamp()
+            - pendingRequests.get(index - 1).cut().maxTimestamp());
   }
 }

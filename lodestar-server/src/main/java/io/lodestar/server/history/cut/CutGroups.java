@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -215,7 +216,11 @@ final class CutGroups {
           if (!isComplete) {
             return requestCut(group);
           }
-          long maxTimestamp = context.getTimeMicros() + ClockRpcs.MAX_SKEW_MICROS;
+          OptionalLong now = context.findVerifiedTimeMicros();
+          long maxTimestamp =
+              now.isPresent()
+                  ? now.getAsLong() + ClockRpcs.MAX_SKEW_MICROS
+                  : PendingCut.UNKNOWN_TIMESTAMP;
           group.addRequest(
               new CutGroup.Request(
                   new PendingCut(maxTimestamp, positions, omittedIds), requestNanos));

@@ -64,6 +64,11 @@ final class TieredCutPublisher {
       for (var position : request.cut().positions().entrySet()) {
         state = Comparators.max(state, findState(position.getKey(), position.getValue()));
       }
+      if (request.cut().maxTimestamp() == PendingCut.UNKNOWN_TIMESTAMP
+          && !getMetadata().tables().keySet().containsAll(request.cut().positions().keySet())) {
+        // Only the heads of all tables bound its timestamps. A later request omits the removed one.
+        state = State.INVALID;
+      }
       if (state == State.WAITING) {
         remaining.add(request);
       } else if (state == State.TIERED) {

@@ -2,6 +2,7 @@ package io.lodestar.server.history.restore;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Longs;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.PlanRestores;
 import io.lodestar.core.history.HistoryRpcs.RestorePlan;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -71,10 +73,8 @@ final class RestoreCutChooser {
         && maxTimestamp == Long.MAX_VALUE
         && (liveOffsets != null || isFinal)) {
       // A drop waits for the table's transactions.
-      return CompletableFuture.completedFuture(
-          point.withCut(
-              Objects.requireNonNullElse(liveOffsets, point.endOffsets()),
-              context.getTimeMicros()));
+      long[] cutOffsets = Objects.requireNonNullElse(liveOffsets, point.endOffsets());
+      return findMaxTimestamp(point).thenApply(timestamp -> point.withCut(cutOffsets, timestamp));
     }
     CompletableFuture<Empty> published =
         request.cutId() == null && liveOffsets != null
@@ -84,6 +84,15 @@ final class RestoreCutChooser {
         _ ->
             readUntilAvailable(
                 () -> RestoreCuts.moveToCut(histories, point, request.cutId(), maxTimestamp)));
+  }
+
+  /** Returns a time that no change of {@code point} exceeds. */
+  private CompletableFuture<Long> findMaxTimestamp(RestorePoint point) {
+    OptionalLong now = context.findVerifiedTimeMicros();
+    return now.isPresent()
+        ? CompletableFuture.completedFuture(now.getAsLong())
+        : readUntilAvailable(
+            () -> Longs.max(point.openIndex(histories).getHead().tiered().timestamps()));
   }
 
   /** Starts a plan, or reports on it. {@code liveTables} finds the live table of a source. */
