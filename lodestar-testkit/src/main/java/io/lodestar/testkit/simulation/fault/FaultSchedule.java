@@ -5,6 +5,7 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import io.lodestar.client.Admin;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
@@ -255,11 +256,21 @@ public final class FaultSchedule {
     return () -> cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
   }
 
+  /** A cancellation always applies, and the controller then refuses a drain that began earlier. */
   private void drain(SimulatedNode node, boolean cancel) {
+    long baseVersion = cancel ? Long.MAX_VALUE : findNewestMetadataVersion();
     callAdmin(
         AdminRpcs.DRAIN_NODE,
         new AdminRpcs.DrainNode(
-            new UUID(0, ++drainRequestCount), node.getId(), cancel, Long.MAX_VALUE));
+            new UUID(0, ++drainRequestCount), node.getId(), cancel, baseVersion));
+  }
+
+  private long findNewestMetadataVersion() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.findMetadata().stream())
+        .mapToLong(ClusterMetadata::version)
+        .max()
+        .orElse(0);
   }
 
   private void addNode() {
