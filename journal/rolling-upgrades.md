@@ -18,12 +18,12 @@ Undoing it would need every node to delete its file, with the same race in rever
 
 A node with an empty or an old disk has lost its file. Members therefore connect only if they have stored the same version, and the one that is behind stores the version from the refused handshake.
 One window remains: a node reports the version, gets an old disk, and connects to a peer that has not stored the version either. Both then finish the finalization on that connection.
-If the node is rolled back again before its next metadata arrives, it can have new data and no file. No simulated run has reached that.
+If the node is rolled back again before its next metadata arrives, it can have new data and no file. [That was closed later](bugs/old-disk-during-finalization.md).
 
 ## The version of a connection
 
 The first design used the highest version that both sides support, as Kafka does. That exercises a new protocol while a rollback is still possible, but two new nodes would then differ from a mixed pair.
-A connection is now capped by the cluster's version, so that nothing new is written anywhere before the finalization. It keeps its version afterwards: closing all connections of a cluster at once would cost latency for nothing.
+A connection is now capped by the cluster's version, so that nothing new is written anywhere before the finalization. A client's connection keeps its version afterwards: closing all connections of a cluster at once would cost latency for nothing.
 
 Version 1 has no gate on the data path. The checks run in the handshake, in the controller, and when a table is opened or its history is planned.
 

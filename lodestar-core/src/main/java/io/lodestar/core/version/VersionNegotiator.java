@@ -11,8 +11,10 @@ import java.util.function.IntConsumer;
 public final class VersionNegotiator {
   private final Release release;
 
-  /** The highest version of each connected server of an older release, by its close action. */
-  private final Map<Runnable, Integer> olderServers = new LinkedHashMap<>();
+  /** The offer of each connected server that a later version can outdate, by its close action. */
+  private final Map<Runnable, VersionOffer> olderServers = new LinkedHashMap<>();
+
+  private int activeVersion = VersionOffer.NO_VERSION;
 
   private volatile VersionOffer offer;
   private volatile IntConsumer memberVersionListener = version -> {};
@@ -48,6 +50,17 @@ public final class VersionNegotiator {
   }
 
   /**
+   * Closes the connections of members that had not stored {@code version} at their handshake. Such
+   * a member may run on an old disk, although an earlier process of it has reported that version.
+   */
+  public synchronized void activateVersion(int version) {
+    if (version > activeVersion) {
+      activeVersion = version;
+      closeUnsupportedServers();
+    }
+  }
+
+  /**
    * Completes a handshake in which this side sends {@code sentOffer}.
    *
    * @param isPeerMember whether the peer has proved to be a node of the cluster
@@ -65,15 +78,15 @@ public final class VersionNegotiator {
   }
 
   /**
-   * Runs {@code closeAction} once the required version exceeds what the peer of a new connection
-   * supports. Returns the action to run when the connection has closed.
+   * Runs {@code closeAction} once the peer of a new connection lacks the required version, or had
+   * not stored the active one. Returns the action to run when the connection has closed.
    */
   public Runnable trackConnection(VersionOffer peerOffer, Runnable closeAction) {
-    if (!peerOffer.server() || peerOffer.release().maxVersion() >= release.maxVersion()) {
+    if (!peerOffer.server() || !isOutdated(peerOffer, release.maxVersion(), release.maxVersion())) {
       return () -> {};
     }
     synchronized (this) {
-      olderServers.put(closeAction, peerOffer.release().maxVersion());
+      olderServers.put(closeAction, peerOffer);
       // The version may have risen during the handshake.
       closeUnsupportedServers();
     }
@@ -88,11 +101,18 @@ public final class VersionNegotiator {
     // An action may untrack its connection at once.
     new LinkedHashMap<>(olderServers)
         .forEach(
-            (closeAction, maxVersion) -> {
-              if (maxVersion < offer.requiredVersion()) {
+            (closeAction, peerOffer) -> {
+              if (isOutdated(peerOffer, offer.requiredVersion(), activeVersion)) {
                 olderServers.remove(closeAction);
                 closeAction.run();
               }
             });
+  }
+
+  /** A server that has not joined the cluster gets no data on its connection. */
+  private static boolean isOutdated(VersionOffer peer, int requiredVersion, int activeVersion) {
+    return peer.release().maxVersion() < requiredVersion
+        || (peer.requiredVersion() != VersionOffer.NO_VERSION
+            && peer.requiredVersion() < activeVersion);
   }
 }

@@ -95,6 +95,23 @@ class VersionNegotiatorTest {
     assertThat(closed).containsExactly("old", "late");
   }
 
+  @Test
+  void closesMembersThatHadNotStoredTheVersionAtItsActivation() {
+    List<String> closed = new ArrayList<>();
+    var negotiator = new VersionNegotiator(SECOND);
+    negotiator.trackConnection(createMember(SECOND, 1), () -> closed.add("unproven"));
+    negotiator.requireVersion(2);
+    negotiator.trackConnection(createMember(SECOND, 2), () -> closed.add("proven"));
+    negotiator.trackConnection(
+        createMember(SECOND, VersionOffer.NO_VERSION), () -> closed.add("joining"));
+    assertThat(closed).isEmpty();
+
+    negotiator.activateVersion(2);
+    negotiator.trackConnection(createMember(SECOND, 1), () -> closed.add("late"));
+
+    assertThat(closed).containsExactly("unproven", "late");
+  }
+
   private static VersionOffer createMember(Release release, int requiredVersion) {
     return new VersionOffer(release, /* server= */ true, requiredVersion);
   }

@@ -64,6 +64,7 @@ final class VersionGuard {
   void adoptMetadata(ClusterMetadata metadata) {
     checkMetadata(metadata);
     requireVersion(metadata.clusterVersion().required());
+    negotiator.activateVersion(metadata.clusterVersion().active());
   }
 
   Release getRelease() {

@@ -25,6 +25,7 @@ import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.VersionChecker;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,15 @@ import org.junit.jupiter.api.Test;
 class UpgradeScenarioTest {
   private static final int OLD_VERSION = OLD_RELEASE.maxVersion();
   private static final Release LATER_RELEASE = new Release("later", NEW_VERSION, NEW_VERSION + 1);
+
+  private static final MemoryDisk.FaultInjector FAILING_VERSION_WRITES =
+      (operation, path) -> {
+        if (path.toString()
+                .matches("/data/(cluster-version-" + NEW_VERSION + "|metadata(?!-version).*)")
+            && operation != MemoryDisk.Operation.READ) {
+          throw new IOException("No space left on device: " + path);
+        }
+      };
 
   private final Scenario scenario =
       new Scenario(
@@ -202,6 +212,58 @@ class UpgradeScenarioTest {
     startNode(node, NEW_RELEASE);
     scenario.verify();
     assertVersionOnAllNodes(NEW_VERSION);
+  }
+
+  @Test
+  void oldDiskThatConnectsDuringFinalizationGetsNoNewFormats() {
+    rollNodes(NEW_RELEASE);
+    SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    SimulatedNode restored = cluster.getNode(leader.getId() % 3 + 1);
+    SimulatedNode late = cluster.getNode(restored.getId() % 3 + 1);
+    MemoryDisk backup = restored.getDisk().copy();
+    late.setDiskFault(FAILING_VERSION_WRITES);
+    var call = finalizeUpgrade();
+    cluster.pollUntil(
+        "the finalization waits only for the late node",
+        () ->
+            scenario.fetchStatus().upgrade().message().contains("waits for node " + late.getId()));
+
+    // Both nodes now offer the old version, so they connect. The controller keeps the last report.
+    restored.kill();
+    restored.replaceDisk(backup);
+    restored.setDiskFault(FAILING_VERSION_WRITES);
+    restored.start();
+    scenario.runMillis(500);
+    late.setDiskFault(MemoryDisk.FaultInjector.NONE);
+    cluster.pollUntil("the version is active", () -> getVersion(late).active() == NEW_VERSION);
+    scenario.runMillis(2000);
+    assertThat(getVersion(restored).required()).isEqualTo(OLD_VERSION);
+    restored.kill();
+    restored.setDiskFault(MemoryDisk.FaultInjector.NONE);
+    scenario.network.isolate(restored.getHostName());
+    startNode(restored, OLD_RELEASE);
+    scenario.runMillis(500);
+    scenario.network.heal();
+
+    assertThat(awaitRefusal(restored)).contains(OLD_RELEASE + " is too old for this cluster");
+    startNode(restored, NEW_RELEASE);
+    scenario.await(call);
+    scenario.verify();
+  }
+
+  @Test
+  void finalizationDelaysWritesLessThanAFailover() {
+    rollNodes(NEW_RELEASE);
+    var call = finalizeUpgrade();
+    long endNanos = scenario.simulation.getNanoTime() + Duration.ofSeconds(3).toNanos();
+
+    while (scenario.simulation.getNanoTime() < endNanos) {
+      assertThat(scenario.workload.writeToEveryBucket(scenario.client))
+          .isLessThan(Duration.ofMillis(500));
+    }
+
+    assertThat(call).isCompleted();
+    scenario.verify();
   }
 
   @Test
