@@ -144,6 +144,11 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
+  public long estimateBytesAfter(long timestampMicros) {
+    return bucket.getHotLog().estimateBytesAfter(timestampMicros);
+  }
+
+  @Override
   public HistoryGuard getHistoryGuard() {
     return bucket.getHistoryGuard();
   }

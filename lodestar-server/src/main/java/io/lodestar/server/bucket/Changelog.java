@@ -117,6 +117,9 @@ public interface Changelog {
   /** Returns an estimate of the encoded size of the changes from {@code offset} to the end. */
   long estimateBytesFrom(long offset);
 
+  /** Like {@link #estimateBytesFrom}, for the hot changes later than {@code timestampMicros}. */
+  long estimateBytesAfter(long timestampMicros);
+
   /** Returns how far {@link #readChanges} can exceed its limit, since it reads whole entries. */
   int getMaxEntryBytes();
 

@@ -72,14 +72,12 @@ final class HotLog {
   }
 
   long estimateBytesFrom(long offset) {
-    LogPosition end = state.getPosition();
-    if (offset >= end.endOffset()) {
-      return 0;
-    }
-    LogPosition floor = index.findFloor(LogPosition::endOffset, offset);
-    double fraction =
-        (double) (end.endOffset() - offset) / Math.max(1, end.endOffset() - floor.endOffset());
-    return (long) ((end.byteCount() - floor.byteCount()) * fraction);
+    return index.estimateBytesAfter(LogPosition::endOffset, offset, state.getPosition());
+  }
+
+  long estimateBytesAfter(long timestampMicros) {
+    return index.estimateBytesAfter(
+        LogPosition::timestampMicros, timestampMicros, state.getPosition());
   }
 
   /** See {@link Changelog#readChanges}. */

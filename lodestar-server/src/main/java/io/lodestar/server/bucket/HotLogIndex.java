@@ -66,6 +66,25 @@ final class HotLogIndex {
     return samples.get(findFloorIndex(field, limit));
   }
 
+  /**
+   * Returns the size of the changes between the position whose {@code field} is {@code value} and
+   * {@code end}, interpolated between the samples.
+   */
+  long estimateBytesAfter(ToLongFunction<LogPosition> field, long value, LogPosition end) {
+    if (value >= field.applyAsLong(end)) {
+      return 0;
+    }
+    int floorIndex = findFloorIndex(field, value);
+    LogPosition floor = samples.get(floorIndex);
+    LogPosition next = floorIndex + 1 < samples.size() ? samples.get(floorIndex + 1) : end;
+    double fraction =
+        (double) (field.applyAsLong(next) - Math.max(value, field.applyAsLong(floor)))
+            / (double) Math.max(1, field.applyAsLong(next) - field.applyAsLong(floor));
+    return end.byteCount()
+        - next.byteCount()
+        + (long) ((double) (next.byteCount() - floor.byteCount()) * fraction);
+  }
+
   /** Makes {@code start} the start of the hot log. */
   void setStart(LogPosition start) {
     samples.removeIf(sample -> sample.index() <= start.index());

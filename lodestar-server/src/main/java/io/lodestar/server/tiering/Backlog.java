@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param schema decodes all of them
  * @param epoch the bucket epoch to which they belong
+ * @param bufferedBytes the memory that they take in the shard's buffer
  * @param isInherited whether some precede this replica's leadership, and so may have missed a round
  */
 record Backlog(
@@ -20,6 +21,7 @@ record Backlog(
     int epoch,
     long endOffset,
     long estimatedBytes,
+    long bufferedBytes,
     UnreliableTimes unreliableTimes,
     TermLog terms,
     long firstPrepareOffset,

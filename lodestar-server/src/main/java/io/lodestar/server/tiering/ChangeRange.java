@@ -6,8 +6,11 @@ import java.util.List;
 
 /** Consecutive changes of one bucket on their way into a file. They end at an entry boundary. */
 sealed interface ChangeRange {
-  /** Changes in the encoding of the log. There are none if the replica no longer has them. */
+  /** Changes in the encoding of the log. There are none if the replica may not tier them. */
   record Batches(List<ChangeBatch> batches) implements ChangeRange {}
+
+  /** The buffer lacks the changes, so they wait for the next file's read of the WAL. */
+  record Unbuffered() implements ChangeRange {}
 
   /** Changes of one day, whose row-wise size was {@code inputBytes}. */
   record Encoded(EncodedChanges changes, long inputBytes, long logChecksum)

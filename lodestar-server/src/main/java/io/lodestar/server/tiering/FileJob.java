@@ -2,6 +2,8 @@ package io.lodestar.server.tiering;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.schema.Schema;
@@ -9,12 +11,16 @@ import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.LogSummary;
+import io.lodestar.parquet.ChangeEncoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,9 +29,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies changes from the tiering buffer and the WAL into one file, a bucket at a time. It
- * alternates between a read on the bucket's shard and encoding on the executor, so it holds a few
- * reads and one row group, and only one thread at a time touches its fields.
+ * Copies changes into one file. It first reads a {@link WalWindow} on each shard, and then appends
+ * one bucket at a time: its changes from that window, and those that follow them in the buffer. It
+ * alternates between the shards and the executor, and only one thread at a time touches its fields.
  */
 final class FileJob {
   /** A bucket to copy from {@code startOffset}. */
@@ -36,7 +42,7 @@ final class FileJob {
    *
    * @param file null if there was nothing to write
    * @param written the bucket of each of the file's ranges
-   * @param remaining the buckets with changes that did not fit the file's size or day
+   * @param remaining the buckets with changes that did not fit the file's size, day or window
    * @param hasSkippedBucket whether a bucket's log gave no changes
    */
   record Result(
@@ -60,6 +66,7 @@ final class FileJob {
   private final ArrayDeque<Input> unreadInputs;
 
   private final ArrayDeque<CompletableFuture<ChangeRange>> firstReads = new ArrayDeque<>();
+  private final Map<Long, List<ChangeBatch>> walBatches = new HashMap<>();
   private final List<Input> written = new ArrayList<>();
   private final List<Backlog> remaining = new ArrayList<>();
   private final SortedMap<Integer, LogSummary> logs = new TreeMap<>();
@@ -94,12 +101,33 @@ final class FileJob {
 
   /** The result completes on the control loop. */
   CompletableFuture<Result> start() {
-    context.executor().execute(() -> runStep(this::startNextBucket));
+    Map<ShardTiering, List<Input>> inputsByShard =
+        inputs.stream()
+            .collect(groupingBy(input -> input.backlog().shard(), LinkedHashMap::new, toList()));
+    long shardBytes =
+        Math.ceilDiv(
+            Math.min(context.walWindowBytes(), maxByteCount), Math.max(1, inputsByShard.size()));
+    List<CompletableFuture<Map<Long, List<ChangeBatch>>>> windows = new ArrayList<>();
+    inputsByShard.forEach(
+        (shard, shardInputs) ->
+            windows.add(shard.readUnbufferedChanges(shardInputs, getSchema(), shardBytes)));
+    CompletableFuture.allOf(windows.toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () ->
+                submitStep(
+                    () -> {
+                      windows.forEach(window -> walBatches.putAll(window.join()));
+                      startNextBucket();
+                    }));
     return result;
   }
 
   private interface Step {
     void run() throws IOException;
+  }
+
+  private void submitStep(Step step) {
+    context.executor().execute(() -> runStep(step));
   }
 
   private void runStep(Step step) {
@@ -118,11 +146,17 @@ final class FileJob {
   }
 
   private void startNextBucket() throws IOException {
-    if (!inputs.isEmpty() && !isFull()) {
+    while (!inputs.isEmpty() && !isFull()) {
       startFirstReads();
       firstReadBytes -= estimateReadBytes(inputs.element());
-      appendWhenRead(firstReads.remove());
-      return;
+      List<ChangeBatch> batches = walBatches.remove(inputs.element().backlog().groupId());
+      if (batches != null && !batches.isEmpty() && appendBatches(batches) == BUCKET_ENDED) {
+        firstReads.remove();
+        inputs.remove();
+      } else {
+        appendWhenRead(firstReads.remove());
+        return;
+      }
     }
     inputs.forEach(input -> remaining.add(input.backlog()));
     ChangelogFile file = writer == null ? null : writer.finish().withLogs(logs);
@@ -131,7 +165,10 @@ final class FileJob {
     }
     var outcome =
         new Result(
-            file, written.stream().map(Input::backlog).toList(), remaining, hasSkippedBucket);
+            file,
+            written.stream().map(Input::backlog).toList(),
+            remaining,
+            hasSkippedBucket || (file == null && !remaining.isEmpty()));
     context.loop().execute(() -> result.complete(outcome));
   }
 
@@ -167,22 +204,26 @@ final class FileJob {
         && firstReadBytes < MAX_READ_AHEAD_BYTES) {
       Input input = unreadInputs.remove();
       firstReadBytes += estimateReadBytes(input);
-      firstReads.add(readChanges(input.backlog(), input.startOffset()));
+      Backlog backlog = input.backlog();
+      List<ChangeBatch> batches = walBatches.getOrDefault(backlog.groupId(), List.of());
+      long offset = batches.isEmpty() ? input.startOffset() : batches.getLast().getEndOffset();
+      firstReads.add(
+          offset < backlog.endOffset()
+              ? takeChanges(backlog, offset)
+              : CompletableFuture.completedFuture(new ChangeRange.Unbuffered()));
     }
   }
 
   private static long estimateReadBytes(Input input) {
-    return Math.min(input.backlog().estimatedBytes(), ShardTiering.WAL_READ_BYTES);
+    return Math.min(input.backlog().bufferedBytes(), ChangeEncoder.MAX_PAGE_BYTES);
   }
 
-  private CompletableFuture<ChangeRange> readChanges(Backlog backlog, long offset) {
-    var read = new CompletableFuture<ChangeRange>();
-    backlog.shard().readChanges(backlog, getSchema(), offset, read::complete);
-    return read;
+  private CompletableFuture<ChangeRange> takeChanges(Backlog backlog, long offset) {
+    return backlog.shard().takeChanges(backlog, getSchema(), offset);
   }
 
   private void appendWhenRead(CompletableFuture<ChangeRange> read) {
-    read.thenAccept(range -> context.executor().execute(() -> runStep(() -> appendRange(range))));
+    read.thenAccept(range -> submitStep(() -> appendRange(range)));
   }
 
   private void appendRange(ChangeRange range) throws IOException {
@@ -190,18 +231,22 @@ final class FileJob {
         switch (range) {
           case ChangeRange.Batches(List<ChangeBatch> batches) -> appendBatches(batches);
           case ChangeRange.Encoded encoded -> appendEncoded(encoded);
+          case ChangeRange.Unbuffered _ -> {
+            remaining.add(inputs.element().backlog());
+            yield BUCKET_ENDED;
+          }
         };
     if (nextOffset >= inputs.element().backlog().endOffset()) {
       inputs.remove();
       startNextBucket();
     } else {
-      appendWhenRead(readChanges(inputs.element().backlog(), nextOffset));
+      appendWhenRead(takeChanges(inputs.element().backlog(), nextOffset));
     }
   }
 
   /**
-   * Returns the next offset, or {@link #BUCKET_ENDED}. No batches means that the replica was
-   * closed, or that another node tiered these changes.
+   * Returns the next offset, or {@link #BUCKET_ENDED}. No batches means that the replica may no
+   * longer tier.
    */
   private long appendBatches(List<ChangeBatch> batches) throws IOException {
     long endOffset = inputs.element().backlog().endOffset();

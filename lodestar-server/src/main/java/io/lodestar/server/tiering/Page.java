@@ -86,13 +86,9 @@ final class Page {
     return released;
   }
 
-  /** Returns whether {@code batch} directly follows this page, on the same day. */
-  boolean isContinuedBy(ChangeBatch batch) {
-    return batch.baseOffset() == endOffset && ChangelogFile.getDay(batch.timestampMicros()) == day;
-  }
-
   boolean hasCapacityFor(ChangeBatch batch, int maxInputBytes) {
-    return inputBytes + batch.byteCount() <= maxInputBytes
+    return ChangelogFile.getDay(batch.timestampMicros()) == day
+        && inputBytes + batch.byteCount() <= maxInputBytes
         && batch.getEndOffset() - startOffset <= ChangeEncoder.MAX_PAGE_CHANGE_COUNT;
   }
 

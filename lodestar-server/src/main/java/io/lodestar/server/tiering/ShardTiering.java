@@ -1,5 +1,7 @@
 package io.lodestar.server.tiering;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
@@ -17,11 +19,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardTiering implements ChangelogListener, HistoryFence {
   private static final Logger LOG = LoggerFactory.getLogger(ShardTiering.class);
-  static final int WAL_READ_BYTES = 1 << 20;
   private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TIERED_END_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long FENCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -177,39 +181,73 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
     loop.execute(() -> callback.accept(createReport()));
   }
 
+  /** Returns the capacity of the shard's buffer. */
+  long getBufferLimitBytes() {
+    return buffer.getLimitBytes();
+  }
+
   /**
-   * Reads the next changes of {@code backlog} for a file of {@code schema}. It calls {@code
-   * callback} on the shard's loop, with no batch if the replica is gone or its log is not known to
-   * continue history.
+   * Reads about {@code maxBytes} of the changes of {@code inputs} that precede those in the buffer,
+   * for a file of {@code schema}. See {@link WalWindow#readRanges}.
    */
-  void readChanges(
-      Backlog backlog, Schema schema, long fromOffset, Consumer<ChangeRange> callback) {
+  CompletableFuture<Map<Long, List<ChangeBatch>>> readUnbufferedChanges(
+      List<FileJob.Input> inputs, Schema schema, long maxBytes) {
+    var result = new CompletableFuture<Map<Long, List<ChangeBatch>>>();
     loop.execute(
         () -> {
-          long groupId = backlog.groupId();
-          Changelog changelog = changelogs.get(groupId);
-          if (changelog == null || !changelog.getHistoryGuard().continuesHistory()) {
-            callback.accept(new ChangeRange.Batches(List.of()));
-            return;
+          List<WalWindow.Range> ranges = new ArrayList<>();
+          for (FileJob.Input input : inputs) {
+            Backlog backlog = input.backlog();
+            Changelog changelog = findTierableChangelog(backlog);
+            long startOffset = input.startOffset();
+            if (changelog != null && startOffset >= changelog.getHotStartOffset()) {
+              long endOffset =
+                  Math.min(
+                      Math.min(backlog.endOffset(), changelog.getEndOffset()),
+                      buffer.findStartOffset(
+                          backlog.groupId(), changelog.getEpoch().number(), schema, startOffset));
+              if (startOffset < endOffset) {
+                ranges.add(new WalWindow.Range(changelog, startOffset, endOffset));
+              }
+            }
           }
-          int epoch = changelog.getEpoch().number();
-          ChangeRange buffered =
-              buffer.takeChanges(groupId, epoch, schema, fromOffset, backlog.endOffset());
-          if (buffered != null) {
-            callback.accept(buffered);
-            return;
-          }
-          long bufferStartOffset = buffer.getStartOffset(groupId, epoch);
-          changelog.readChanges(
-              fromOffset,
-              WAL_READ_BYTES,
-              batches ->
-                  callback.accept(
-                      new ChangeRange.Batches(
-                          batches.stream()
-                              .takeWhile(batch -> batch.baseOffset() < bufferStartOffset)
-                              .toList())));
+          WalWindow.readRanges(ranges, maxBytes).thenAccept(result::complete);
         });
+    return result;
+  }
+
+  /** Takes the next changes of {@code backlog} from the buffer, for a file of {@code schema}. */
+  CompletableFuture<ChangeRange> takeChanges(Backlog backlog, Schema schema, long fromOffset) {
+    var result = new CompletableFuture<ChangeRange>();
+    loop.execute(
+        () -> {
+          Changelog changelog = findTierableChangelog(backlog);
+          result.complete(
+              changelog == null
+                  ? new ChangeRange.Batches(List.of())
+                  : requireNonNullElseGet(
+                      buffer.takeChanges(
+                          backlog.groupId(),
+                          changelog.getEpoch().number(),
+                          schema,
+                          fromOffset,
+                          backlog.endOffset()),
+                      ChangeRange.Unbuffered::new));
+        });
+    return result;
+  }
+
+  /**
+   * Returns null if the replica is gone, or its log is not known to continue history. A deposed
+   * leader stops too, since its files would keep conflicting with those of its successor.
+   */
+  private @Nullable Changelog findTierableChangelog(Backlog backlog) {
+    Changelog changelog = changelogs.get(backlog.groupId());
+    return changelog != null
+            && changelog.getHistoryGuard().continuesHistory()
+            && getTierableEndOffset(changelog) > 0
+        ? changelog
+        : null;
   }
 
   /** Ignores those of a follower or a deposed leader, which would replace the leader's. */
@@ -321,6 +359,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         epoch,
         endOffset,
         byteCount,
+        buffer.getRetainedBytes(groupId),
         changelog.getUnreliableTimes(),
         changelog.getTerms().selectPublished(endOffset),
         changelog.getFirstPrepareOffset(),

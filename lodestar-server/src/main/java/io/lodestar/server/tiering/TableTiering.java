@@ -134,6 +134,11 @@ final class TableTiering {
     return (4 * progress - 1) / 3;
   }
 
+  /** Returns whether a round could start now, and would be worth more than its requests. */
+  boolean canStartLargeRound() {
+    return !inRound && !roundBackoff.isWaiting() && !context.isSmallRound(pendingBytes);
+  }
+
   /** Makes the next round urgent. */
   void requestRound() {
     isRoundRequested = true;
@@ -158,14 +163,17 @@ final class TableTiering {
     }
   }
 
-  /** Writes one file, or several in parallel if the node has fallen behind. */
+  /**
+   * Writes one file, or several in parallel if the node has fallen behind. {@code backlogs} are
+   * grouped by shard, so that few parts read the same WAL.
+   */
   private void writeRound(List<Backlog> backlogs) {
-    backlogs.sort(Comparator.comparingInt(Backlog::getBucket));
     int partCount =
         Math.clamp(
             countBytes(backlogs) / context.fileBytes(), 1, context.jobs().getMaxActiveCount());
     CompletableFuture<?>[] parts =
         Lists.partition(backlogs, Math.ceilDiv(backlogs.size(), partCount)).stream()
+            .map(part -> part.stream().sorted(Comparator.comparingInt(Backlog::getBucket)).toList())
             .map(this::writeFiles)
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(parts)

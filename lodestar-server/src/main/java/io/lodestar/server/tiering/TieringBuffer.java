@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Used on the shard's loop. See journal/tiering-buffer.md.
  */
 final class TieringBuffer {
-  /** The pages of one bucket in one epoch. They ascend, and may have gaps. */
+  /** The pages of one bucket in one epoch. They are contiguous. */
   private record BucketPages(int epoch, ArrayDeque<Page> pages) {}
 
   private final EventLoop loop;
@@ -44,26 +44,37 @@ final class TieringBuffer {
     return memory.getUsedBytes();
   }
 
-  /** Adds the next committed batch, unless the buffer is full. */
+  long getLimitBytes() {
+    return memory.getLimitBytes();
+  }
+
+  long getRetainedBytes(long groupId) {
+    BucketPages bucket = buckets.get(groupId);
+    return bucket == null ? 0 : bucket.pages().stream().mapToLong(Page::getRetainedBytes).sum();
+  }
+
+  /**
+   * Adds the next committed batch, unless the buffer is full. After that, a bucket's batches are
+   * refused until its pages are taken, because each gap would cost a read of the WAL.
+   */
   void addBatch(long groupId, int epoch, Schema schema, ChangeBatch batch) {
     long byteCount = Page.getRetainedBytes(batch);
     if (memory.getUsedBytes() + byteCount > memory.getLimitBytes()) {
       return;
     }
     ArrayDeque<Page> pages = getPages(groupId, epoch);
-    memory.acquire(byteCount);
     Page last = pages.peekLast();
+    if (last != null && last.getEndOffset() != batch.baseOffset()) {
+      return;
+    }
+    memory.acquire(byteCount);
     if (last != null && !last.isSealed()) {
-      boolean isContinued = last.isContinuedBy(batch);
-      if (isContinued && last.hasCapacityFor(batch, maxPageBytes)) {
+      if (last.hasCapacityFor(batch, maxPageBytes)) {
         last.addBatch(batch);
         return;
       }
       last.seal();
-      // A short page before a gap is better encoded together with its neighbors from the WAL.
-      if (isContinued) {
-        encoder.submitPage(last, schema);
-      }
+      encoder.submitPage(last, schema);
     }
     pages.add(new Page(batch, loop.getNanoTime()));
   }
@@ -77,15 +88,27 @@ final class TieringBuffer {
         : null;
   }
 
-  /** Returns the offset of the first buffered change, or {@link Long#MAX_VALUE}. */
-  long getStartOffset(long groupId, int epoch) {
-    Page first = getPages(groupId, epoch).peek();
-    return first == null ? Long.MAX_VALUE : first.getStartOffset();
+  /**
+   * Discards the pages that a file of {@code schema} from {@code offset} cannot use, and returns
+   * the offset of the first buffered change, or {@link Long#MAX_VALUE}.
+   */
+  long findStartOffset(long groupId, int epoch, Schema schema, long offset) {
+    ArrayDeque<Page> pages = getPages(groupId, epoch);
+    long discardedOffset = offset;
+    for (Page page : pages) {
+      EncodedChanges encoded = page.getEncoded();
+      if (encoded != null
+          && (page.getStartOffset() < offset || !encoded.getSchema().equals(schema))) {
+        discardedOffset = Math.max(discardedOffset, page.getEndOffset());
+      }
+    }
+    discardPages(groupId, discardedOffset);
+    return pages.isEmpty() ? Long.MAX_VALUE : pages.element().getStartOffset();
   }
 
   /**
    * Removes and returns the changes that start at {@code offset}, or returns null if they must be
-   * read from the WAL, up to {@link #getStartOffset}. It discards the changes before them.
+   * read from the WAL, up to {@link #findStartOffset}. It discards the changes before them.
    *
    * @param endOffset the limit for changes that are not encoded, which {@code schema} may not fit
    */

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
  * @param uploadExecutor uploads the files that were encoded in memory
  * @param bufferedJobs limits the files in memory, which mostly wait for requests
  * @param fileBytes the encoded size of the changes from which a file is written early
+ * @param walWindowBytes the size of the changes that one file reads from the WAL
  */
 record TieringContext(
     int nodeId,
@@ -23,7 +24,8 @@ record TieringContext(
     Executor uploadExecutor,
     JobQueue bufferedJobs,
     long intervalNanos,
-    long fileBytes) {
+    long fileBytes,
+    long walWindowBytes) {
   private static final long MAX_SMALL_ROUND_BYTES = 1 << 20;
 
   /** Returns whether the cost of a round of {@code byteCount} is mostly that of its requests. */

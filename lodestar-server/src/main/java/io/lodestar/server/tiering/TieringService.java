@@ -35,7 +35,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a node writes the changes of the buckets that it leads: one round per table, after
- * the tiering interval or once enough bytes for a file have accumulated. Runs on the control loop.
+ * the tiering interval, once enough bytes for a file have accumulated, or before the buffer
+ * overflows. Runs on the control loop.
  */
 public final class TieringService {
   /** Keeps a small WAL from filling up between rounds; it also holds the followers' changes. */
@@ -47,6 +48,13 @@ public final class TieringService {
   private static final int DEFERRALS_PER_INTERVAL = 6;
 
   private static final int MAX_BUFFERED_FILE_COUNT = 32;
+
+  private static final int HEAP_BYTES_PER_WINDOW_BYTE = 32;
+  private static final long MIN_WAL_WINDOW_BYTES = 4 << 20;
+  private static final long MAX_WAL_WINDOW_BYTES = 64 << 20;
+
+  /** A table that could start a round early, which would free {@code bufferedBytes}. */
+  private record EarlyRound(TableTiering table, List<Backlog> backlogs, long bufferedBytes) {}
 
   private record DueRound(
       int tableId, TableTiering table, List<Backlog> backlogs, long waitedNanos) {}
@@ -97,7 +105,11 @@ public final class TieringService {
             config.get(Settings.TIERING_INTERVAL).toNanos(),
             Math.min(
                 config.get(Settings.TIERING_SIZE),
-                config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL));
+                config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL),
+            Math.clamp(
+                config.getMachine().heapBytes() / HEAP_BYTES_PER_WINDOW_BYTE / threadCount,
+                MIN_WAL_WINDOW_BYTES,
+                MAX_WAL_WINDOW_BYTES));
     encoderExecutor =
         node.environment().newBackgroundExecutor("tiering-encode", threadCount, () -> maxBacklog);
     encoders = new TieringEncoderPool(config.getMachine().heapBytes());
@@ -209,6 +221,7 @@ public final class TieringService {
     offsetPoller.retainTables(metadata.tables().keySet());
     List<TableInfo> untieredTables = new ArrayList<>();
     List<DueRound> dueRounds = new ArrayList<>();
+    List<EarlyRound> earlyRounds = new ArrayList<>();
     List<Backlog> stalledBacklogs = new ArrayList<>();
     List<TableTiering> polledTables = new ArrayList<>();
     backlogsByTable.forEach(
@@ -233,6 +246,13 @@ public final class TieringService {
                       new DueRound(tableId, tiering, backlogs, tiering.getWaitedNanos(backlogs)));
               case NOT_DUE -> {}
             }
+            if (tiering.canStartLargeRound()) {
+              earlyRounds.add(
+                  new EarlyRound(
+                      tiering,
+                      backlogs,
+                      backlogs.stream().mapToLong(Backlog::bufferedBytes).sum()));
+            }
             polledTables.add(tiering);
             if (tiering.isStalled()) {
               stalledBacklogs.addAll(backlogs);
@@ -240,10 +260,28 @@ public final class TieringService {
           }
         });
     offsetPoller.poll(untieredTables, bucketsByTable::get, tieredCounts::get);
+    startEarlyRounds(earlyRounds);
     startSmallRounds(dueRounds);
     maxBacklog = polledTables.stream().mapToDouble(TableTiering::getBacklog).max().orElse(0);
     delegator.poll(stalledBacklogs);
     node.controlLoop().schedule(tickNanos, this::collectBacklogs);
+  }
+
+  /**
+   * Starts the largest of {@code rounds} until the others hold at most half of the buffers. The
+   * second half takes the changes that arrive during those rounds.
+   */
+  private void startEarlyRounds(List<EarlyRound> rounds) {
+    long excessBytes =
+        rounds.stream().mapToLong(EarlyRound::bufferedBytes).sum()
+            - shards.stream().mapToLong(ShardTiering::getBufferLimitBytes).sum() / 2;
+    rounds.sort(Comparator.comparingLong(EarlyRound::bufferedBytes).reversed());
+    for (EarlyRound round : rounds) {
+      if (excessBytes > 0) {
+        excessBytes -= round.bufferedBytes();
+        round.table().startRound(round.backlogs(), 0);
+      }
+    }
   }
 
   /** Starts those of {@code dueRounds} whose phase has come, the longest waiting first. */

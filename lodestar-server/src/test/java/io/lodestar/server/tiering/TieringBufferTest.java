@@ -61,7 +61,7 @@ class TieringBufferTest {
       while (offset < limit) {
         long nextOffset =
             switch (buffer.takeChanges(GROUP_ID, 0, SCHEMA, offset, limit)) {
-              case null -> Math.min(limit, buffer.getStartOffset(GROUP_ID, 0));
+              case null -> Math.min(limit, buffer.findStartOffset(GROUP_ID, 0, SCHEMA, offset));
               case ChangeRange.Batches(List<ChangeBatch> batches) -> {
                 assertThat(batches.getFirst().baseOffset()).isEqualTo(offset);
                 assertThat(batches.getLast().getEndOffset())
@@ -76,6 +76,7 @@ class TieringBufferTest {
                     .isEqualTo(ChangelogFile.getDay(changes.getMinTimestampMicros()));
                 yield changes.getEndOffset();
               }
+              case ChangeRange.Unbuffered _ -> throw new AssertionError("expected null");
             };
         assertThat(nextOffset).isGreaterThan(offset).isIn(entryEnds);
         offset = nextOffset;
@@ -100,11 +101,24 @@ class TieringBufferTest {
     TieringBuffer buffer = createFilledBuffer();
     Schema extended = SCHEMA.withColumn(Column.parse("added INT"));
     assertThat(buffer.takeChanges(GROUP_ID, 0, extended, 0, endOffset)).isNull();
-    long secondOffset = buffer.getStartOffset(GROUP_ID, 0);
+    long secondOffset = buffer.findStartOffset(GROUP_ID, 0, SCHEMA, 0);
     assertThat(buffer.takeChanges(GROUP_ID, 0, SCHEMA, secondOffset + 1, endOffset)).isNull();
-    long thirdOffset = buffer.getStartOffset(GROUP_ID, 0);
+    long thirdOffset = buffer.findStartOffset(GROUP_ID, 0, SCHEMA, 0);
     assertThat(buffer.takeChanges(GROUP_ID, 0, SCHEMA, thirdOffset, endOffset))
         .isInstanceOf(ChangeRange.Encoded.class);
+  }
+
+  @Test
+  void refusesBatchesAfterGapUntilPagesAreTaken() {
+    TieringBuffer buffer = createFilledBuffer();
+    long retainedBytes = buffer.getRetainedBytes();
+    createBatch(1);
+    buffer.addBatch(GROUP_ID, 0, SCHEMA, createBatch(1));
+    assertThat(buffer.getRetainedBytes()).isEqualTo(retainedBytes);
+
+    buffer.discardPages(GROUP_ID, endOffset);
+    buffer.addBatch(GROUP_ID, 0, SCHEMA, createBatch(1));
+    assertThat(buffer.findStartOffset(GROUP_ID, 0, SCHEMA, 0)).isEqualTo(endOffset - 1);
   }
 
   private TieringBuffer createFilledBuffer() {

@@ -4,18 +4,37 @@ import io.lodestar.core.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Reads entries that are no longer cached, off the loop, and verifies their checksums. */
+/**
+ * Reads entries that are no longer cached, off the loop, and verifies their checksums. The reads
+ * that one task of the loop starts make one pass over the files, in which the entries of different
+ * groups share system calls.
+ */
 final class EntryReader {
   /** Copying this many unneeded bytes from the page cache costs about one system call. */
   private static final int MAX_GAP_BYTES = 4096;
 
   private static final int MAX_MERGED_READ_BYTES = 256 << 10;
+
+  /** An entry on disk, and the element of {@code results} that receives it. */
+  private record Location(
+      WalSegment segment,
+      long position,
+      int length,
+      long groupId,
+      long index,
+      WalEntry[] results,
+      int resultIndex) {
+    long getEndPosition() {
+      return position + length;
+    }
+  }
 
   private final SegmentLog log;
   private final SegmentFiles files;
@@ -23,6 +42,9 @@ final class EntryReader {
   private final Executor executor;
   private final Executor catchUpExecutor;
   private final BiConsumer<String, Throwable> failureHandler;
+
+  /** Collects reads until the loop's queued tasks have run. */
+  private Pass nextPass = new Pass();
 
   EntryReader(
       SegmentLog log,
@@ -47,137 +69,131 @@ final class EntryReader {
       int count,
       boolean isCatchUp,
       Consumer<List<WalEntry>> callback) {
-    var read = new Read(groupId, fromIndex, count);
+    Pass pass = isCatchUp ? new Pass() : nextPass;
+    var results = new WalEntry[count];
+    List<WalSegment> segments = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       long index = fromIndex + i;
       byte[] payload = entries.getPayload(index);
       if (payload != null) {
-        read.results[i] =
-            new WalEntry(index, entries.getTerm(index), entries.getType(index), payload);
+        results[i] = new WalEntry(index, entries.getTerm(index), entries.getType(index), payload);
       } else {
-        read.positions[i] = entries.getPosition(index);
-        read.lengths[i] = entries.getStoredLength(index);
-        read.retainSegment(read.positions[i]);
+        long position = entries.getPosition(index);
+        WalSegment segment = retainSegment(segments, position);
+        pass.locations.add(
+            new Location(
+                segment, position, entries.getStoredLength(index), groupId, index, results, i));
       }
     }
     Runnable completion =
         () -> {
-          read.segments.forEach(segment -> segment.readerCount--);
-          callback.accept(Arrays.asList(read.results));
+          segments.forEach(segment -> segment.readerCount--);
+          callback.accept(Arrays.asList(results));
         };
-    if (read.segments.isEmpty()) {
+    if (segments.isEmpty()) {
       loop.execute(completion);
       return;
     }
-    (isCatchUp ? catchUpExecutor : executor)
-        .execute(
-            () -> {
-              try {
-                read.readFromDisk();
-                loop.execute(completion);
-              } catch (IOException | RuntimeException e) {
-                failureHandler.accept("the WAL could not be read", e);
-              }
-            });
+    pass.completions.add(completion);
+    if (isCatchUp) {
+      catchUpExecutor.execute(pass);
+    } else if (pass.completions.size() == 1) {
+      loop.execute(
+          () -> {
+            nextPass = new Pass();
+            executor.execute(pass);
+          });
+    }
   }
 
-  private final class Read {
-    final long groupId;
-    final long fromIndex;
-    final WalEntry[] results;
-
-    /** 0 for an entry that was cached. */
-    final long[] positions;
-
-    final int[] lengths;
-
-    /** The segment of each run of positions, in order. */
-    final List<WalSegment> segments = new ArrayList<>();
-
-    Read(long groupId, long fromIndex, int count) {
-      this.groupId = groupId;
-      this.fromIndex = fromIndex;
-      results = new WalEntry[count];
-      positions = new long[count];
-      lengths = new int[count];
+  /** Returns the segment of {@code position}, which it adds unless it is the last one already. */
+  private WalSegment retainSegment(List<WalSegment> segments, long position) {
+    if (segments.isEmpty()
+        || segments.getLast().header.sequence() != WalSegment.getSequence(position)) {
+      segments.add(Objects.requireNonNull(log.getSegment(position)));
+      segments.getLast().readerCount++;
     }
+    return segments.getLast();
+  }
 
-    void retainSegment(long position) {
-      if (segments.isEmpty() || !isInSegment(position, segments.getLast())) {
-        segments.add(Objects.requireNonNull(log.getSegment(position)));
-        segments.getLast().readerCount++;
+  private final class Pass implements Runnable {
+    final List<Location> locations = new ArrayList<>();
+    final List<Runnable> completions = new ArrayList<>();
+    private byte[] buffer = new byte[0];
+
+    @Override
+    public void run() {
+      try {
+        locations.sort(Comparator.comparingLong(Location::position));
+        for (int first = 0; first < locations.size(); ) {
+          int last = findLastInRead(first);
+          readLocations(locations.subList(first, last + 1));
+          first = last + 1;
+        }
+        completions.forEach(loop::execute);
+      } catch (IOException | RuntimeException e) {
+        failureHandler.accept("the WAL could not be read", e);
       }
     }
 
-    void readFromDisk() throws IOException {
-      byte[] buffer = new byte[0];
-      int segmentIndex = 0;
-      for (int first = 0; first < positions.length; ) {
-        if (positions[first] == 0) {
-          first++;
-          continue;
-        }
-        if (!isInSegment(positions[first], segments.get(segmentIndex))) {
-          segmentIndex++;
-        }
-        WalSegment segment = segments.get(segmentIndex);
-        int last = findLastNeighbor(first);
-        int length = (int) (positions[last] - positions[first]) + lengths[last];
-        if (length > buffer.length) {
-          buffer = new byte[Math.max(length, Math.min(2 * length, MAX_MERGED_READ_BYTES))];
-        }
-        segment.getFile().read(WalSegment.getOffset(positions[first]), buffer, 0, length);
-        for (int i = first; i <= last; i++) {
-          results[i] = decodeEntry(i, segment, buffer, (int) (positions[i] - positions[first]));
-        }
-        first = last + 1;
-      }
-    }
-
-    /** Returns the last entry that is near enough to {@code first} to share one read. */
-    private int findLastNeighbor(int first) {
+    /**
+     * Returns the last entry that shares a read with {@code first}. Each entry saves a system call,
+     * and so pays for {@link #MAX_GAP_BYTES} of the gaps in that read, wherever they are.
+     */
+    private int findLastInRead(int first) {
+      long startPosition = locations.get(first).position();
+      long paidBytes = 0;
       int last = first;
-      while (last + 1 < positions.length) {
-        long gap = positions[last + 1] - positions[last] - lengths[last];
-        if (gap < 0
-            || gap > MAX_GAP_BYTES
-            || positions[last + 1] - positions[first] > MAX_MERGED_READ_BYTES) {
+      for (int next = first + 1; next < locations.size(); next++) {
+        long distance = locations.get(next).position() - startPosition;
+        if (distance > MAX_MERGED_READ_BYTES) {
           break;
         }
-        last++;
+        paidBytes += locations.get(next - 1).length() + MAX_GAP_BYTES;
+        if (distance <= paidBytes) {
+          last = next;
+        }
       }
       return last;
     }
 
-    private WalEntry decodeEntry(int i, WalSegment segment, byte[] buffer, int start)
-        throws IOException {
-      int offset = WalSegment.getOffset(positions[i]);
-      if (RecordFormat.getLength(buffer, start) != lengths[i]
+    private void readLocations(List<Location> neighbors) throws IOException {
+      Location first = neighbors.getFirst();
+      int length = (int) (neighbors.getLast().getEndPosition() - first.position());
+      if (length > buffer.length) {
+        buffer = new byte[Math.max(length, Math.min(2 * length, MAX_MERGED_READ_BYTES))];
+      }
+      first.segment().getFile().read(WalSegment.getOffset(first.position()), buffer, 0, length);
+      for (Location location : neighbors) {
+        location.results()[location.resultIndex()] =
+            decodeEntry(location, (int) (location.position() - first.position()));
+      }
+    }
+
+    private WalEntry decodeEntry(Location location, int start) throws IOException {
+      WalSegment segment = location.segment();
+      if (RecordFormat.getLength(buffer, start) != location.length()
           || !RecordFormat.hasValidChecksum(buffer, start, segment.salt)
-          || RecordFormat.getGroupId(buffer, start) != groupId
-          || RecordFormat.getIndex(buffer, start) != fromIndex + i) {
+          || RecordFormat.getGroupId(buffer, start) != location.groupId()
+          || RecordFormat.getIndex(buffer, start) != location.index()) {
         throw new IOException(
             "entry %d of group %d is damaged, at offset %d of %s"
                 .formatted(
-                    fromIndex + i,
-                    groupId,
-                    offset,
+                    location.index(),
+                    location.groupId(),
+                    WalSegment.getOffset(location.position()),
                     files.getSegmentPath(segment.header.sequence())));
       }
       int payloadOffset = start + RecordFormat.INDEXED_HEADER_SIZE;
-      int endOffset = start + lengths[i];
+      int endOffset = start + location.length();
       return new WalEntry(
-          fromIndex + i,
+          location.index(),
           RecordFormat.getTerm(buffer, start),
           RecordFormat.getEntryType(buffer, start),
           RecordFormat.isCompressed(buffer, start)
               ? Objects.requireNonNull(segment.codec)
                   .decode(buffer, payloadOffset, endOffset - payloadOffset)
               : Arrays.copyOfRange(buffer, payloadOffset, endOffset));
-    }
-
-    private static boolean isInSegment(long position, WalSegment segment) {
-      return WalSegment.getSequence(position) == segment.header.sequence();
     }
   }
 }

@@ -208,6 +208,11 @@ final class FakeChangelog implements Changelog {
   }
 
   @Override
+  public long estimateBytesAfter(long timestampMicros) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public HistoryGuard getHistoryGuard() {
     throw new UnsupportedOperationException("streams do not compare the log with history");
   }
