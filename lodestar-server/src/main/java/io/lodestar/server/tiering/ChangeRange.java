@@ -9,8 +9,8 @@ sealed interface ChangeRange {
   /** Changes in the encoding of the log. There are none if the replica may not tier them. */
   record Batches(List<ChangeBatch> batches) implements ChangeRange {}
 
-  /** The buffer lacks the changes, so they wait for the next file's read of the WAL. */
-  record Unbuffered() implements ChangeRange {}
+  /** The buffer lacks the changes from {@code offset} on. */
+  record Unbuffered(long offset) implements ChangeRange {}
 
   /** Changes of one day, whose row-wise size was {@code inputBytes}. */
   record Encoded(EncodedChanges changes, long inputBytes, long logChecksum)

@@ -60,6 +60,8 @@ final class FileJob {
   private final Function<Schema, ChangelogFileWriter> writerFactory;
   private final String name;
   private final long maxByteCount;
+  private final long shardWindowBytes;
+  private final Map<ShardTiering, List<Input>> inputsByShard;
   private final ArrayDeque<Input> inputs;
 
   /** The suffix of {@link #inputs} whose first read has not started. */
@@ -97,20 +99,20 @@ final class FileJob {
         Math.min(
             maxInputBytes,
             Math.max(2 * context.fileBytes(), Math.min(backlogBytes / 2, MAX_CATCH_UP_FILE_BYTES)));
+    inputsByShard =
+        inputs.stream()
+            .collect(groupingBy(input -> input.backlog().shard(), LinkedHashMap::new, toList()));
+    shardWindowBytes =
+        Math.ceilDiv(
+            Math.min(context.walWindowBytes(), maxByteCount), Math.max(1, inputsByShard.size()));
   }
 
   /** The result completes on the control loop. */
   CompletableFuture<Result> start() {
-    Map<ShardTiering, List<Input>> inputsByShard =
-        inputs.stream()
-            .collect(groupingBy(input -> input.backlog().shard(), LinkedHashMap::new, toList()));
-    long shardBytes =
-        Math.ceilDiv(
-            Math.min(context.walWindowBytes(), maxByteCount), Math.max(1, inputsByShard.size()));
     List<CompletableFuture<Map<Long, List<ChangeBatch>>>> windows = new ArrayList<>();
     inputsByShard.forEach(
         (shard, shardInputs) ->
-            windows.add(shard.readUnbufferedChanges(shardInputs, getSchema(), shardBytes)));
+            windows.add(shard.readUnbufferedChanges(shardInputs, getSchema(), shardWindowBytes)));
     CompletableFuture.allOf(windows.toArray(CompletableFuture<?>[]::new))
         .thenRun(
             () ->
@@ -210,7 +212,7 @@ final class FileJob {
       firstReads.add(
           offset < backlog.endOffset()
               ? takeChanges(backlog, offset)
-              : CompletableFuture.completedFuture(new ChangeRange.Unbuffered()));
+              : CompletableFuture.completedFuture(new ChangeRange.Unbuffered(offset)));
     }
   }
 
@@ -227,20 +229,35 @@ final class FileJob {
   }
 
   private void appendRange(ChangeRange range) throws IOException {
+    Backlog backlog = inputs.element().backlog();
+    // A shard's only bucket shares its pass with no other, so it need not wait for the next file.
+    if (range instanceof ChangeRange.Unbuffered(long offset)
+        && requireNonNull(inputsByShard.get(backlog.shard())).size() == 1
+        && !isFull()) {
+      appendWhenRead(
+          backlog
+              .shard()
+              .readUnbufferedChanges(
+                  List.of(new Input(backlog, offset)), getSchema(), shardWindowBytes)
+              .thenApply(
+                  window ->
+                      new ChangeRange.Batches(window.getOrDefault(backlog.groupId(), List.of()))));
+      return;
+    }
     long nextOffset =
         switch (range) {
           case ChangeRange.Batches(List<ChangeBatch> batches) -> appendBatches(batches);
           case ChangeRange.Encoded encoded -> appendEncoded(encoded);
           case ChangeRange.Unbuffered _ -> {
-            remaining.add(inputs.element().backlog());
+            remaining.add(backlog);
             yield BUCKET_ENDED;
           }
         };
-    if (nextOffset >= inputs.element().backlog().endOffset()) {
+    if (nextOffset >= backlog.endOffset()) {
       inputs.remove();
       startNextBucket();
     } else {
-      appendWhenRead(takeChanges(inputs.element().backlog(), nextOffset));
+      appendWhenRead(takeChanges(backlog, nextOffset));
     }
   }
 

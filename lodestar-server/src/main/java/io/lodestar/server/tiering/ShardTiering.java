@@ -232,7 +232,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
                           schema,
                           fromOffset,
                           backlog.endOffset()),
-                      ChangeRange.Unbuffered::new));
+                      () -> new ChangeRange.Unbuffered(fromOffset)));
         });
     return result;
   }
