@@ -98,9 +98,7 @@ class CollapseScenarioTest {
         listGroupIds().filter(groupId -> cluster.listVoters(groupId).contains(first)).toList();
     SimulatedNode second = cluster.findLeader(degradedGroupIds.getLast()).orElseThrow();
     List<Long> intactGroupIds =
-        listGroupIds()
-            .filter(groupId -> !cluster.listVoters(groupId).containsAll(List.of(first, second)))
-            .toList();
+        listGroupIds().filter(groupId -> keepsMajority(groupId, List.of(first, second))).toList();
 
     second.kill();
 
@@ -188,6 +186,12 @@ class CollapseScenarioTest {
     assertThat(measureSlowestWrite()).isLessThan(MAX_REPAIR_LATENCY);
     assertThat(measureWritesUntilRepaired(lostNodes)).isLessThan(MAX_REPAIR_LATENCY);
     verifyPromises();
+  }
+
+  /** A group whose repair has removed its lost voter has only two, and needs both. */
+  private boolean keepsMajority(long groupId, List<SimulatedNode> lostNodes) {
+    List<SimulatedNode> voters = cluster.listVoters(groupId);
+    return 2 * voters.stream().filter(lostNodes::contains).count() < Math.max(1, voters.size());
   }
 
   private void killAndWaitForRepairStart(SimulatedNode node) {
