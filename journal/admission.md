@@ -121,3 +121,23 @@ Three alternating runs of `ClientBenchmark#measureLatencies` and of `workloads/l
 | Now | 0.20, 0.48, 0.27 | 0.84, 2.52, 1.03 | 3.1, 3.9, 3.0 |
 
 Lookups alone are not slower, within a wide range. The idle latencies are equal in the first pair and a quarter higher in the third, so these runs do not settle them.
+
+## The rules of release 0.4.0
+
+A client sends a request only with credit for the shard, whose memory the node divides among the connections: in advance
+while there is enough, and otherwise on demand and in fair order. Writes and lookups have separate credit. Overload therefore
+queues at the clients, and no write is sent twice because a node is busy. A bucket that holds a quarter of the memory gets no more
+requests until it has answered half of them. Credit that stays unused is reclaimed when it is scarce.
+
+A shard passes the write frames of its connections to the buckets in fair order too, and keeps at most 6 MiB between that and their
+results. A light connection, with at most 16 KiB unanswered and 250 kB/s, bypasses both the order and that limit. It still waits behind the frames
+that have passed, so beside it the limit follows the shard's rate: it holds 10 ms of work, or six round trips if that is longer, and at least 256 KiB.
+
+Connections of [low priority](../docs/guides/client.md#priorities) have their own credit and queue. While a shard has other requests, their writes only fill that limit up to 192 KiB, and
+get one of eight index reads.
+
+A caller with a [quota](../docs/operations/quotas.md) gets credit only at its node's share of that rate.
+
+Every request carries the time that it [may still wait](../docs/guides/client.md#overload), so no clocks are compared. A leader logs an expired write as such instead of evaluating it, which
+leaves no gap in its session, and skips the disk read of an expired lookup. An evaluated write cannot expire, so a leader keeps no more unapplied entries than it
+applies in 200 ms, between 256 KiB and 4 MiB.

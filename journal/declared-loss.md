@@ -45,3 +45,28 @@ The ranges first ended at the survivors' logs and history, and 3 of the first 13
 
 A version can reach partial nodes and then lose all of its complete holders, as in seed 8212092. The command refused, and advised to stop those nodes, which the simulator did in a `catch`.
 Stopping only kept them from starting epochs by a placement that was about to be discarded. The plan now states the discarded versions, and those nodes are simply not told of the loss: they learn it with the recovered metadata.
+
+## The rules of release 0.4.0
+
+`lodestar node remove ID --lost` states that a node and its disk will never return. It needs no
+controller majority. If that can lose anything, it first prints a [plan](../docs/operations/runbook.md#declare-a-node-lost), which the operator confirms. The node is fenced, and no group waits for it any longer. Where the lost nodes
+were a majority, all remaining members, learners included, must be up, so that the most complete log wins. Start and reconnect every other node
+first: one that the survivors cannot reach may hold newer metadata or a newer log. Check that `lodestar node list` on
+the survivor shows all of them; a node that it does not know is forgotten, and its buckets can stay unavailable.
+
+Each affected bucket starts a new *epoch*: it continues at or after the end of its published
+history, and a stream fails instead of continuing if it has read a change that the bucket no longer has. A [position without terms](../docs/guides/streams.md#positions) fails beyond the end of history, unless the survivors prove that their log is complete. Changes that
+only the lost nodes held are gone. If the controller lost its majority, so is a change to a table that
+neither a survivor nor history has seen. A client's handle that has such a column fails with `FAILED_PRECONDITION`; open the table again. A column that
+only a surviving log or history holds is added again. The next `add-column`, `alter` or `rename` of each existing table therefore waits until the controller's leader has read the table's history
+and has heard from all of its nodes and bucket leaders.
+
+A new replica counts only once its log has the entry that adds it. Until then it discards what it has copied, even if no other survivor has that much.
+
+No design can avoid two effects, since only the lost nodes knew better. Acknowledged writes that no survivor holds are gone. And the survivor's entries beyond its commit index take effect, although the lost majority
+may have refused their requests or given them another offset; discarding them could lose acknowledged writes instead. The plan names both ranges.
+
+A bucket of which no surviving node has a log is *reset*: it continues from published history, and all of its open streams fail. This needs a controller majority, and all of its surviving nodes. A disk that returns after a new epoch discards its older logs.
+
+Never declare a node lost that is merely unreachable and may still be serving. Until a sole
+survivor has new replicas, its disk is the only copy and must not be replaced with a backup.

@@ -78,3 +78,25 @@ Runs of 40 s from the warm-up's start, on 5 million keys, in this order:
 | Stolen, per 5 s | | 2 to 16% | | 3 to 12% | 0% | | 3 to 14% |
 
 **They show no gain.** The remaining handovers followed syncs of 173 to 366 ms, so this VM's device really stalls, and the rate of every build fell as the run went on. The one better run had a quiet host.
+
+## The shares of release 0.4.0
+
+One scheduler per node divides the device's time. Foreground requests never wait in it. Background work takes turns in requests of
+256 KiB, without kernel readahead or large writebacks, and files are freed 4 MiB at a time. Each background queue gets its shares relative to those of the
+foreground classes of the last 20 ms, and so all of an idle device. Only the time for which a request blocks counts, not its computing. Its shares are divided by (1 − backlog)², and no request waits more than 50 ms for its turn.
+
+A device can be slower for seconds at a time, as when its write cache is full. The scheduler takes the device as congested for 100 ms after a WAL sync that lasted 4 ms more than twice
+the fastest recent one. Meanwhile each background queue pauses for 500 ms × (1 − backlog)² between requests, so that the WAL gets nearly all of the device until the other work becomes urgent.
+
+| Class | Shares | The backlog is 1 |
+|---|---|---|
+| WAL syncs; reads of lookups | 100 each, foreground | |
+| Index reads of writes; WAL reads | 50; 25, foreground | |
+| Copying an index to or from a peer | 2,500 | Never |
+| Reading an index for an audit or the cache; reading history for a rebuild | 100 | Never |
+| Tiering to a directory | 25 | When a round lasts until the next is due |
+| Zero-filling and recycling WAL segments | 25; 60 while there is no spare file | Never: the WAL then appends to a new file |
+| Index flushes | 15 | When the next write buffer is about to throttle writes |
+| Compaction, bases and audits in a directory | 15 | After 15 minutes of compaction and bases without a pause |
+| Index merges | 8 | At 48 runs in a bucket, or twice the data that starts a merge |
+| Freeing deleted files | 8 | At 1,024 files, or half of the free space |

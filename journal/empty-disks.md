@@ -71,3 +71,34 @@ records its address in the blob store, and a sole seed asks its former peers. Cl
 seeds never read these records, so their creation still needs no blob store.
 
 What remains: a peer is unknown until its record is written, which a blob outage delays.
+
+## The rules of release 0.4.0
+
+Raft assumes that a replica remembers what it acknowledged. A replica is therefore marked as
+recovering if it is new, or if its node cannot prove that its disk is current. The proof is a
+*witness* file in `/dev/shm` with the last synced WAL position: it survives a process restart, but
+neither a reboot nor a restore.
+
+A recovering replica takes no part until **every** other member has told it its term and log end.
+It then votes only for a log that is at least as complete as the best of those, and the mark clears
+when its own log is. `lodestar node list` counts it as recovering until that is on disk; wait for zero before you
+replace the next disk. A replica of a table that is younger than its process, or that its node's proven or confirmed WAL has never had, has forgotten nothing,
+and waits only one second. If a member has lost or deleted its log and the bucket has begun to move since, the move's nodes must answer too.
+
+Before it takes part, a recovering replica starts a new *incarnation*, a number that all other members store. Even a replica with a proven disk asks a peer for that number after a restart.
+
+A reboot leaves a disk unproven. A disk has *lost data* if it is empty or damaged, or if the witness or a peer's incarnation shows that the node has since run on another disk or on a copy. Its replicas
+then recover from their peers. If a majority has lost data, the bucket refuses to go on. If a majority is unproven, the bucket serves only after it has compared its log with history, and stops if they [conflict](../docs/operations/runbook.md#a-log-conflicts-with-history).
+
+`lodestar node confirm-disk ID` replaces the missing proof with the operator's word. It clears only the marks that a reboot alone has set,
+and is refused without `--force` if any replica shows a loss. That option chooses an original over a copy that has run; writes that the copy acknowledged are lost unnoticed. An empty replica of a bucket that is moving shows no loss.
+
+### What cannot be detected
+
+In these cases every reachable disk and the blob store are exactly as after a harmless fault, in which the bucket must serve. Untiered writes are then lost without an error, so start a node on an empty disk instead of a backup, and delete the original after a move.
+
+| Case | It equals |
+|---|---|
+| A majority runs on backups on rebooted machines, and since the backup nothing was tiered and none of those nodes had an unproven start | A power loss at the time of the backup |
+| Nodes return to their originals on machines that have not rebooted, and no running peer has met their copies | A restart of killed processes |
+| `confirm-disk` confirms such a backup | The confirmation of the original |

@@ -101,3 +101,13 @@ writes/s in batches of 20.
 
 A restart reads only the block indexes. The p99 missed its limit in two of three windows. Lookups then shared
 a queue with the reads of writes, and the JVM was under 35 s old; which of them mattered is not known.
+
+## The index and the log in release 0.4.0
+
+An index flush stores the rows together with the sessions and the applied position, and a restart
+replays only the log after it. The log is cut below changes that are both tiered and flushed, once the WAL
+exceeds `wal.retained-size`. A leader keeps three times as much for a follower that is down.
+
+The index has its own offset. When that is behind the log's start, after a long outage or a lost disk,
+the replica replicates and votes at once, and fills its index from cold history or [its peers](../docs/operations/rebuild.md) meanwhile. Until
+then it hands leadership to a ready replica.

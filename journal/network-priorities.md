@@ -59,3 +59,18 @@ a factor of two per interval while the total is below 85% of that at the last co
 
 [One run](earlier-runs.md#a-hot-bucket-on-3-nodes) of `9388ef5` behind a token bucket, without packet loss. Write p99 per 5 s alternated between 47 to 95 ms and 450 to 860 ms once it had settled, and the link
 carried 1.0 GB where 1.6 GB would have fitted. The rate probably oscillates, because it grows until the queue is 50 ms long and then falls too far; it was not traced.
+
+## The priorities of release 0.4.0
+
+Each node keeps only as many bulk bytes in the network as its link has recently carried in a round trip and 2 ms. The rest waits in the node, where
+requests overtake it, and leaves in a fixed order. Connections of one class take turns.
+
+| Priority | Traffic | Sends |
+|---|---|---|
+| 1 | Requests, confirmations of leadership, new log entries, and old ones that a commit waits for | At once |
+| 2 | Live streams | While the window has room; at once to a reader on the node's own machine |
+| 3 | Readers that are behind | While no live stream waits |
+| 4 | Repair: old entries for followers that are behind, and copies of indexes | While no reader waits. It also gets a 16th of the bulk bytes, and a follower gets at least the rate at which its log grows, so a repair always finishes. |
+
+On a link that is too slow for all readers, those that fall behind first keep falling behind. A slow or unreachable receiver delays no other, and a waiting connection sends a few bytes every 200 ms. Snapshots, HTTP responses and uploads to the blob store are not limited.
+The window needs `TCP_INFO` of Linux 4.6 on x86-64. Elsewhere, TCP alone divides the network.

@@ -55,3 +55,15 @@ Measured in consecutive phases of 10 s of one run at 400,000 writes/s. The three
 - Two benchmark runs collapsed, apparently because their VM's memory had never been touched: the first write to each page of tmpfs was slow. Later runs touch 110 GB first, and the same job then ran.
 
 After those fixes, 4,000 new simulator seeds passed. In 3,000 of them, half also paused single shards and network threads.
+
+## The path of a lookup in release 0.4.0
+
+1. The network thread copies the row from its shard's cache, without a lock. It never sees an uncommitted change, or part of an entry.
+2. A majority confirms the leader's term (ReadIndex), in a round that starts after the request has arrived. One round serves all of the thread's waiting lookups.
+   The thread asks one follower that has been answering promptly, and the other only if the first is late. The follower's network thread answers.
+3. The row is sent.
+
+The shard takes over if the row is not in memory, exceeds 64 KiB, or has no confirmation after 250 ms. It also serves the pages of a bucket key, and a share of all lookups while the network thread is saturated. It has the same proof made on its own links, and then reads the index.
+
+Every replica keeps its index
+current, so failover rebuilds nothing.

@@ -72,3 +72,28 @@ One run of 30 s on `f7c4070`, with 4 million keys, all readers and checks, and t
 
 Of a shard, sends take 24%, and 10% is the wake-up of the receiver within them. Applying takes 22%, evaluation 19%, and receiving with polling 20%. No Java method takes more than 2.3%, apart from array copies.
 A thread that sends for the shards was not built: it would save them about 14%, but fill the other cores (computed).
+
+## The path of a write in release 0.4.0
+
+1. The client hashes the bucket key and sends one frame per shard, with the writes of many buckets.
+2. The write waits for the shard's next *round*, while its row is read from disk if necessary. The round takes one bucket after another, and evaluates all of its writes together.
+   The leader checks the session, and evaluates only its next sequence number, against its overlay (its own unapplied changes), else the index.
+3. The change and the result go into the bucket's next entry. A failed condition is logged too; otherwise
+   an isolated leader could answer from stale state, or a delayed duplicate succeed after its original failed.
+4. One fsync and one frame per peer carry the entries of all buckets of the shard. A few writes start a round at once; under load, there is one every 6 ms.
+5. Once a majority that includes the leader has fsynced the entry, every replica applies it to its
+   sessions and its index, and the leader answers from the session table. A retry takes the same path.
+
+The overlay belongs to the leader role and is discarded with it, so a write that is later truncated
+reaches no index and no before-image. A new leader serves after its first entry is applied.
+
+A session opens with its first write and needs no controller. It expires through the log, which also
+raises the bucket's stamp floor, and a session whose stamp is not above that floor cannot open. So no
+write of an expired session applies again, whatever the clocks do. A client that awaits no result advances its stamp, and confirms its results when it becomes idle or closes.
+
+[Idempotency keys](../docs/guides/idempotency.md) are no sessions. A new key enters the log with its result, and a repetition is answered without an entry. Each replica seals its keys into segments, which the WAL stores once, and keeps their time ranges in memory.
+A key states its creation time, so a new one is compared with few segments or none. The leader logs the horizon, below which keys are forgotten and unknown ones are not evaluated.
+
+A [schema change](../docs/guides/schema-changes.md) enters each bucket's log before the first write that uses it. Stored rows keep their version, and readers convert them.
+
+A [transaction](../docs/reference/formats/transactions.md) is a write with an idempotency key whose bucket runs two-phase commit with the others. Its prepares and resolutions share the rounds and entries of plain writes.

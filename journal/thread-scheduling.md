@@ -96,3 +96,24 @@ On [60 machines](fleet-runs.md), streams and WAL syncs starved on the one unrese
 | The shards' cores too | 26, 48, 24; 28, 40, 21 | 0.5; 0.4 |
 
 So no fixed layout suits both busy shards and a fleet's idle ones, and a fleet of small machines needs `shards.pinned=false`. A node that unpins itself while its shards are mostly idle was not built.
+
+## The threads of release 0.4.0
+
+Shards share nothing. A bucket's shard follows from its id and the node's shard count, and a peer connects to that shard's loop.
+The node's control loop serves metadata, administration and the controller.
+
+A client has one connection to each node, which one of the node's network threads owns (`network.threads`). That thread answers lookups from the shards' caches,
+and passes writes to the shards. It does not wake a shard whose next round is already due. Below 4 cores, the shard's own loop does this work.
+If a network thread hangs for 1.5 s, the node hands over its buckets.
+
+On Linux each shard and each network thread has a core to itself (`shards.pinned`), away from the cores that handle device interrupts. Fsyncs, streams, the collector and the compiler share the other cores.
+Flushes, merges and tiering run on any core that is idle, and compete with the other threads only once they are overdue. Without pinning, their weight grows with their backlog, from a tenth of a normal thread's.
+
+A shard repeats one cycle: it applies committed entries and responds, admits new writes, evaluates them, sends, and syncs. Each step runs for 80 to 300 µs at a time, so lookups that reach the shard overtake its backlog. Followers apply about every 40 ms,
+several entries at a time.
+
+An HTTP request runs on a virtual thread, except that a single lookup stays on its connection's event loop and on that of the node's own client.
+
+A loop never blocks. Fsyncs, blocking index reads, merges, compression and uploads run on executors and post
+their results back. Loops, executors, clocks, random numbers, the network, the disk and the blob store
+are all injected, which lets the [simulator](../docs/concepts/fault-model.md) run the production code from one seed.

@@ -38,7 +38,7 @@ class ModuleBoundaryTest {
     "io.lodestar.client.internal.dispatch.."
   };
 
-  /** The server's packages, lowest layer first. docs/concepts/architecture.md names the layers. */
+  /** The server's packages, lowest layer first. docs/reference/development.md names the layers. */
   private static final List<List<String>> SERVER_LAYERS =
       List.of(
           List.of(

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The faults of Flink that docs/guides/flink.md lists, each in a job without a Lodestar table. A
+ * The faults of Flink that docs/reference/flink.md lists, each in a job without a Lodestar table. A
  * test fails once a release of Flink has ended its fault.
  */
 @Timeout(600)

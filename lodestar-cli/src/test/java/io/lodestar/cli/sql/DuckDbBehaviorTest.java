@@ -15,8 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Shows, without any of Lodestar's code, the behavior that docs/guides/sql.md attributes to DuckDB.
- * If a case fails after an upgrade of DuckDB, remove it and its line there.
+ * Shows, without any of Lodestar's code, the behavior that docs/reference/sql.md attributes to
+ * DuckDB. If a case fails after an upgrade of DuckDB, remove it and its line there.
  */
 class DuckDbBehaviorTest {
   @ParameterizedTest

@@ -9,7 +9,9 @@ import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.ReadableConfig;
 
-/** The options of the connector and of the catalog. {@code docs/guides/flink.md} describes them. */
+/**
+ * The options of the connector and of the catalog. {@code docs/reference/flink.md} describes them.
+ */
 public final class ConnectorOptions {
   public static final String IDENTIFIER = "lodestar";
 

@@ -531,7 +531,7 @@ class EngineResultsIT {
       assertFails("run_stream('events', %s)".formatted(arguments), "older commits are not listed");
     }
 
-    // The way in which docs/guides/iceberg.md continues a batch read.
+    // The way in which docs/reference/iceberg.md continues a batch read.
     String snapshot = "catalog.load_table('default.events_changelog').current_snapshot()";
     long millis = fetchIds("[{'id': %s.timestamp_ms + 1}]".formatted(snapshot)).getFirst();
     commitIds(table, 70, 72);

@@ -37,8 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Counts the changes that Kafka's Java consumers get per CPU second of the gateway's process, live
- * and from the start of the table. It is not part of the test suite; docs/guides/kafka.md has its
- * command.
+ * and from the start of the table. It is not part of the test suite; docs/reference/kafka.md has
+ * its command.
  */
 class GatewayBenchmark {
   private static final int WRITES_PER_SECOND = Integer.getInteger("gateway.rate", 100_000);

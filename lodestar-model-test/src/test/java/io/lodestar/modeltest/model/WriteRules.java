@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 
-/** The effect of a write, from docs/concepts/guarantees.md. */
+/** The effect of a write, from docs/guides/data-modeling.md. */
 public final class WriteRules {
   private WriteRules() {}
 
