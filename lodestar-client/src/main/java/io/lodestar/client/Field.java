@@ -1,5 +1,8 @@
 package io.lodestar.client;
 
+import java.util.Arrays;
+import java.util.Map;
+import java.util.List;
 import io.lodestar.core.row.Comparison.Operator;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
@@ -67,6 +70,26 @@ public class Field<T> {
 
   public static Field<UUID> ofUuid(String name) {
     return new Field<>(new Column(name, DataType.UUID, true), UUID.class);
+  }
+
+  /** Returns an {@code ARRAY} of the type of {@code element}, whose name is not used. */
+  public static <E> Field<List<E>> ofArray(String name, Field<E> element) {
+    return ofNested(name, DataType.ofArray(element.column.type()), List.class);
+  }
+
+  /** Returns a {@code MAP} with the types of {@code key} and {@code value}, whose names are not used. */
+  public static <K, V> Field<Map<K, V>> ofMap(String name, Field<K> key, Field<V> value) {
+    return ofNested(name, DataType.ofMap(key.column.type(), value.column.type()), Map.class);
+  }
+
+  /** Returns a {@code ROW}, whose values are maps from the names of {@code fields}. */
+  public static Field<Map<String, Object>> ofRow(String name, Field<?>... fields) {
+    return ofNested(name, DataType.ofRow(Arrays.stream(fields).map(Field::getColumn).toList()), Map.class);
+  }
+
+  @SuppressWarnings("unchecked") // Row.getValue converts each part of a value to its field's class.
+  private static <T> Field<T> ofNested(String name, DataType type, Class<? super T> valueClass) {
+    return new Field<>(new Column(name, type, true), (Class<T>) valueClass);
   }
 
   /** Returns this field as a {@code NOT NULL} column, for a {@link TableSpec}. */

@@ -1,5 +1,6 @@
 package io.lodestar.client;
 
+import io.lodestar.core.row.NestedValues;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.json.JsonValues;
@@ -168,7 +169,7 @@ public final class Row {
     }
     for (int i = 0; i < names.length; i++) {
       int index = row.names[i].equals(names[i]) ? i : row.findIndex(names[i]);
-      if (index == names.length || !Objects.deepEquals(values[i], row.values[index])) {
+      if (index == names.length || !NestedValues.areEqual(values[i], row.values[index])) {
         return false;
       }
     }
@@ -181,9 +182,7 @@ public final class Row {
     for (int i = 0; i < names.length; i++) {
       hash +=
           names[i].hashCode()
-              * (values[i] instanceof byte[] bytes
-                  ? Arrays.hashCode(bytes)
-                  : Objects.hashCode(values[i]));
+              * NestedValues.computeHash(values[i]);
     }
     return hash;
   }

@@ -1,5 +1,6 @@
 package io.lodestar.flink;
 
+import io.lodestar.core.schema.Column;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
@@ -35,21 +36,20 @@ public final class RowDataCodec {
   private final List<String> fieldNames;
   private final int[] columns;
   private final Kind[] kinds;
-  private final LogicalType[] types;
-  private final RowData.FieldGetter[] getters;
+  private final FlinkValues[] converters;
 
   /** Throws {@link IllegalArgumentException} if a field has no column, or one of another type. */
   public RowDataCodec(Schema schema, RowType rowType) {
     this.schema = schema;
     fieldNames = rowType.getFieldNames();
     columns = fieldNames.stream().mapToInt(schema::getColumnIndex).toArray();
-    types = rowType.getChildren().toArray(LogicalType[]::new);
     kinds = new Kind[columns.length];
-    getters = new RowData.FieldGetter[columns.length];
+    converters = new FlinkValues[columns.length];
     for (int field = 0; field < columns.length; field++) {
-      TypeMapping.checkCompatible(schema.getColumn(columns[field]), types[field]);
+      Column column = schema.getColumn(columns[field]);
+      TypeMapping.checkCompatible(column, rowType.getTypeAt(field));
       kinds[field] = schema.getType(columns[field]).kind();
-      getters[field] = RowData.createFieldGetter(types[field].copy(true), field);
+      converters[field] = new FlinkValues(column, rowType.getTypeAt(field), field);
     }
   }
 
@@ -124,7 +124,7 @@ public final class RowDataCodec {
     GenericRowData row = new GenericRowData(columns.length);
     for (int field = 0; field < columns.length; field++) {
       Object value = values.getValue(schema, fieldNames.get(field));
-      row.setField(field, value == null ? null : toFlinkValue(field, value));
+      row.setField(field, converters[field].toFlinkValue(value));
     }
     return row;
   }
@@ -147,53 +147,21 @@ public final class RowDataCodec {
 
   /** Returns a field as an object that the client accepts for its column. */
   public @Nullable Object getJavaValue(RowData row, int field) {
-    Object value = getters[field].getFieldOrNull(row);
-    if (value == null) {
-      return null;
-    }
-    return switch (kinds[field]) {
-      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, BYTES -> value;
-      case DECIMAL -> ((DecimalData) value).toBigDecimal();
-      case STRING, JSON -> value.toString();
-      case UUID -> Values.parse(schema.getColumn(columns[field]), value.toString());
-      case DATE -> LocalDate.ofEpochDay((Integer) value);
-      case TIMESTAMP -> ((TimestampData) value).toInstant();
-    };
+    return converters[field].getJavaValue(row);
   }
 
-  private Object decodeField(RowReader reader, int field) {
+  private @Nullable Object decodeField(RowReader reader, int field) {
     int column = columns[field];
     return switch (kinds[field]) {
       case INT, DATE -> Integer.valueOf(reader.getInt(column));
       case BIGINT -> Long.valueOf(reader.getLong(column));
       case TIMESTAMP -> toTimestamp(field, reader.getLong(column));
-      default -> toFlinkValue(field, requireNonNull(reader.getObject(column)));
-    };
-  }
-
-  private Object toFlinkValue(int field, Object value) {
-    return switch (kinds[field]) {
-      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, BYTES -> value;
-      case DECIMAL -> {
-        var type = (DecimalType) types[field];
-        yield DecimalData.fromBigDecimal((BigDecimal) value, type.getPrecision(), type.getScale());
-      }
-      case STRING, JSON, UUID -> StringData.fromString(value.toString());
-      case DATE -> Integer.valueOf((int) ((LocalDate) value).toEpochDay());
-      case TIMESTAMP -> toTimestamp(field, Timestamps.toMicros((Instant) value));
+      default -> converters[field].toFlinkValue(reader.getObject(column));
     };
   }
 
   /** Truncates to the field's precision, as a cast does. */
   public TimestampData toTimestamp(int field, long micros) {
-    int precision = TypeMapping.getTimestampPrecision(types[field]);
-    long truncated =
-        precision == TypeMapping.MICROSECOND_PRECISION
-            ? micros
-            : micros
-                - Math.floorMod(
-                    micros, IntMath.pow(10, TypeMapping.MICROSECOND_PRECISION - precision));
-    return TimestampData.fromEpochMillis(
-        Math.floorDiv(truncated, 1000), Math.floorMod(truncated, 1000) * 1000);
+    return converters[field].toTimestamp(micros);
   }
 }

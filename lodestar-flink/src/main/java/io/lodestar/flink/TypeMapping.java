@@ -1,5 +1,8 @@
 package io.lodestar.flink;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.schema.Column;
@@ -23,6 +26,7 @@ public final class TypeMapping {
   private TypeMapping() {}
 
   public static org.apache.flink.table.types.DataType toFlinkType(Column column) {
+    List<Column> children = column.type().children();
     var type =
         switch (column.type().kind()) {
           case BOOLEAN -> DataTypes.BOOLEAN();
@@ -35,6 +39,11 @@ public final class TypeMapping {
           case BYTES -> DataTypes.BYTES();
           case DATE -> DataTypes.DATE();
           case TIMESTAMP -> DataTypes.TIMESTAMP_LTZ(MICROSECOND_PRECISION);
+          case ARRAY -> DataTypes.ARRAY(toFlinkType(children.get(0)));
+          // As in Flink's own DDL, the key is declared without NOT NULL.
+          case MAP -> DataTypes.MAP(toFlinkType(children.get(0)).nullable(), toFlinkType(children.get(1)));
+          case ROW ->
+              DataTypes.ROW(children.stream().map(field -> DataTypes.FIELD(field.name(), toFlinkType(field))).toList());
         };
     return column.nullable() ? type : type.notNull();
   }
@@ -62,6 +71,15 @@ public final class TypeMapping {
                 type);
             yield DataType.TIMESTAMP;
           }
+          case ARRAY -> DataType.ofArray(toChildType(name, type, 0));
+          case MAP -> DataType.ofMap(toChildType(name, type, 0), toChildType(name, type, 1));
+          case ROW -> {
+            List<String> names = ((RowType) type).getFieldNames();
+            yield DataType.ofRow(
+                IntStream.range(0, names.size())
+                    .mapToObj(index -> new Column(names.get(index), toChildType(name, type, index), true))
+                    .toList());
+          }
           default ->
               throw new IllegalArgumentException(
                   "column '" + name + "' has type " + type + ", which Lodestar does not support");
@@ -69,15 +87,32 @@ public final class TypeMapping {
     return new Column(name, columnType, type.isNullable());
   }
 
+  private static DataType toChildType(String columnName, LogicalType parent, int index) {
+    return toColumn(columnName, parent.getChildren().get(index)).type();
+  }
+
   static void checkCompatible(Column column, LogicalType fieldType) {
-    DataType mapped = toColumn(column.name(), fieldType).type();
     checkDeclaration(
-        mapped.equals(column.type())
-            || (mapped.equals(DataType.STRING)
-                && (column.type().isText() || column.type().equals(DataType.UUID))),
+        isCompatible(column.type(), toColumn(column.name(), fieldType).type()),
         column,
         fieldType,
         "the table has " + column.type());
+  }
+
+  private static boolean isCompatible(DataType type, DataType declared) {
+    if (!type.isNested()) {
+      return declared.equals(type)
+          || (declared.equals(DataType.STRING) && (type.isText() || type.equals(DataType.UUID)));
+    }
+    List<Column> children = type.children();
+    List<Column> declaredChildren = declared.children();
+    return declared.kind() == type.kind()
+        && declaredChildren.size() == children.size()
+        && IntStream.range(0, children.size())
+            .allMatch(
+                index ->
+                    children.get(index).name().equals(declaredChildren.get(index).name())
+                        && isCompatible(children.get(index).type(), declaredChildren.get(index).type()));
   }
 
   /** Checks that each field of a sink's row has a column of its type. */
@@ -96,32 +131,42 @@ public final class TypeMapping {
     for (RowType.RowField field : rowType.getFields()) {
       int index = schema.getColumnIndex(field.getName());
       Column column = schema.getColumn(index);
-      LogicalType type = field.getType();
-      checkDeclaration(type.isNullable() || !column.nullable(), column, type, "it can be null");
-      switch (column.type().kind()) {
-        case STRING, JSON, BYTES ->
-            checkDeclaration(
-                isVariableLength(type) && LogicalTypeChecks.getLength(type) == Integer.MAX_VALUE,
-                column,
-                type,
-                "its values can have any length");
-        case UUID ->
-            checkDeclaration(
-                isVariableLength(type)
-                    ? LogicalTypeChecks.getLength(type) >= UUID_LENGTH
-                    : LogicalTypeChecks.getLength(type) == UUID_LENGTH,
-                column,
-                type,
-                "a UUID has " + UUID_LENGTH + " characters");
-        case TIMESTAMP ->
-            checkDeclaration(
-                !schema.isKeyColumn(index) || getTimestampPrecision(type) == MICROSECOND_PRECISION,
-                column,
-                type,
-                "keys that differ by a microsecond would merge");
-        default -> {}
+      String reason = findFalsePromise(column, field.getType(), schema.isKeyColumn(index));
+      checkDeclaration(reason == null, column, field.getType(), reason);
+    }
+  }
+
+  /** Returns why {@code type} cannot hold every value of {@code column}, or null if it can. */
+  private static @Nullable String findFalsePromise(Column column, LogicalType type, boolean isKey) {
+    if (column.nullable() && !type.isNullable()) {
+      return "it can be null";
+    }
+    List<Column> children = column.type().children();
+    for (int index = 0; index < children.size(); index++) {
+      Column child = children.get(index);
+      // Of all children, only the key of a map is not nullable.
+      String reason = findFalsePromise(child, type.getChildren().get(index), !child.nullable());
+      if (reason != null) {
+        return "for its part '" + child.name() + "', " + reason;
       }
     }
+    return switch (column.type().kind()) {
+      case STRING, JSON, BYTES ->
+          isVariableLength(type) && LogicalTypeChecks.getLength(type) == Integer.MAX_VALUE
+              ? null
+              : "its values can have any length";
+      case UUID ->
+          (isVariableLength(type)
+                  ? LogicalTypeChecks.getLength(type) >= UUID_LENGTH
+                  : LogicalTypeChecks.getLength(type) == UUID_LENGTH)
+              ? null
+              : "a UUID has " + UUID_LENGTH + " characters";
+      case TIMESTAMP ->
+          !isKey || getTimestampPrecision(type) == MICROSECOND_PRECISION
+              ? null
+              : "keys that differ by a microsecond would merge";
+      default -> null;
+    };
   }
 
   private static boolean isVariableLength(LogicalType type) {
@@ -129,7 +174,7 @@ public final class TypeMapping {
   }
 
   private static void checkDeclaration(
-      boolean isValid, Column column, LogicalType fieldType, String reason) {
+      boolean isValid, Column column, LogicalType fieldType, @Nullable String reason) {
     checkArgument(
         isValid,
         "column '%s' is declared as %s, but %s; declare it as %s",

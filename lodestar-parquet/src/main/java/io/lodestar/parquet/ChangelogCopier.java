@@ -62,7 +62,7 @@ public final class ChangelogCopier {
   private EncodedChanges fetchGroup(OpenFile file, FileFooter footer, int index)
       throws IOException {
     BitSet fields = new BitSet();
-    fields.set(0, footer.layout().getFields().size());
+    fields.set(0, footer.layout().getLeaves().size());
     var batch = new GroupBatch(file, footer, fields);
     batch.addGroup(index);
     if (buffer.length < batch.getLength()) {

@@ -71,7 +71,7 @@ public final class ChangelogWriter implements ChangeSink, AutoCloseable {
   public static long getMaxFullFileCount(
       Schema schema, long rangeCount, long changeCount, long byteCount) {
     return RowGroupWriter.getMaxGroupCount(rangeCount, changeCount, byteCount)
-        / (FileLayout.MAX_CHUNK_COUNT / FileLayout.countChangelogFields(schema));
+        / (FileLayout.MAX_CHUNK_COUNT / FileLayout.countChangelogLeaves(schema));
   }
 
   /** Writes the remaining rows and the footer, and closes this writer. */

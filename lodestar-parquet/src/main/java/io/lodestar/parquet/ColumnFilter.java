@@ -69,6 +69,10 @@ final class ColumnFilter {
 
   /** Returns false if the statistics prove that no row of {@code group} matches. */
   boolean mayMatch(FileFooter.Group group) {
+    if (fileType.isNested() && field >= 0) {
+      // The nulls of a leaf include those inside the values.
+      return true;
+    }
     long nullCount = field < 0 ? group.rowCount() : group.chunks().get(field).nullCount();
     if (operator == Comparison.Operator.IS_NULL) {
       return nullCount > 0;

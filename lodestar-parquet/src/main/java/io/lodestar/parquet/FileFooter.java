@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param length the number of bytes that follow the last row group
  */
 record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> groups, int length) {
-  /** A row group, with one chunk for each field of the layout. */
+  /** A row group, with one chunk for each leaf of the layout. */
   record Group(long firstRow, int rowCount, List<ChunkInfo> chunks) {
     long getEndRow() {
       return firstRow + rowCount;
@@ -84,12 +84,7 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
       IntArrayList chunkChecksums,
       ByteWriter output)
       throws IOException {
-    List<SchemaElement> elements = new ArrayList<>();
-    elements.add(new SchemaElement("table").setNum_children(layout.getFields().size()));
-    for (FileField field : layout.getFields()) {
-      elements.add(
-          PhysicalTypes.newSchemaElement(field.id(), field.name(), field.type(), field.required()));
-    }
+    List<SchemaElement> elements = FileSchemas.createElements(layout.getFields());
     ByteWriter index = new ByteWriter();
     index.writeByte(FORMAT_VERSION);
     index.writeBoolean(layout.isBase());
@@ -116,7 +111,7 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
             .setCreated_by("lodestar version " + FORMAT_VERSION + ".0.0 (build 0)")
             .setColumn_orders(
                 Collections.nCopies(
-                    layout.getFields().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
+                    layout.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
             .setKey_value_metadata(
                 List.of(
                     new KeyValue(SCHEMA_KEY)

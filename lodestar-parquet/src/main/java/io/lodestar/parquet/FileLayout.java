@@ -1,5 +1,10 @@
 package io.lodestar.parquet;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
+import io.lodestar.parquet.column.LeafColumn;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
@@ -8,6 +13,8 @@ import java.util.List;
 /**
  * The columns of changelog and base files. Field ids follow from column indexes, so no schema
  * change alters them. A file also has the fields of unused indexes, which no reader presents.
+ *
+ * <p>A row group has one chunk for each leaf. A nested field has adjacent leaves, and its index is that of the first.
  */
 public final class FileLayout {
   public static final FileField BUCKET = new FileField(1, "_bucket", DataType.INT, true);
@@ -50,6 +57,10 @@ public final class FileLayout {
   static final int MAX_CHUNK_COUNT = 32_768;
 
   private static final int FIRST_COLUMN_ID = 100;
+
+  /** Above the id of any column. The parts of nested columns follow in depth-first order. */
+  private static final int FIRST_CHILD_ID = 3000;
+
   private static final List<FileField> BASE_PREFIX = List.of(BUCKET, OFFSET, TIMESTAMP);
   private static final List<FileField> CHANGELOG_PREFIX =
       List.of(BUCKET, OFFSET, TIMESTAMP, OPERATION, PREVIOUS_OFFSET, CHANGED);
@@ -57,6 +68,11 @@ public final class FileLayout {
   private final Schema schema;
   private final boolean isBase;
   private final List<FileField> fields;
+  private final List<LeafColumn> leaves;
+
+  /** By position in {@link #fields}, and for their end. */
+  private final int[] firstLeaves;
+
   private final int prefixLength;
 
   FileLayout(Schema schema, boolean isBase) {
@@ -67,24 +83,28 @@ public final class FileLayout {
       allFields.add(EXPIRED);
     }
     prefixLength = allFields.size();
+    List<FileField> oldValueFields = new ArrayList<>();
+    int childId = FIRST_CHILD_ID;
     for (int column = 0; column < schema.getColumnCount(); column++) {
-      allFields.add(
-          new FileField(
-              FIRST_COLUMN_ID + 2 * column,
-              getFieldName(column),
-              schema.getType(column),
-              schema.isKeyColumn(column)));
+      int id = FIRST_COLUMN_ID + 2 * column;
+      String name = getFieldName(column);
+      DataType type = schema.getType(column);
+      allFields.add(createField(id, name, type, schema.isKeyColumn(column), childId));
+      if (!isBase && !schema.isKeyColumn(column)) {
+        oldValueFields.add(
+            createField(id + 1, OLD_VALUE_PREFIX + name, type, /* required= */ false, childId + 1));
+      }
+      childId += 2 * type.countDescendants();
     }
-    for (int slot = 0; !isBase && slot < schema.getValueColumnCount(); slot++) {
-      int column = schema.getValueColumn(slot);
-      allFields.add(
-          new FileField(
-              FIRST_COLUMN_ID + 2 * column + 1,
-              OLD_VALUE_PREFIX + getFieldName(column),
-              schema.getType(column),
-              false));
-    }
+    allFields.addAll(oldValueFields);
     fields = List.copyOf(allFields);
+    List<LeafColumn> allLeaves = new ArrayList<>(fields.size());
+    firstLeaves = new int[fields.size() + 1];
+    for (int index = 0; index < fields.size(); index++) {
+      FileSchemas.addLeaves(fields.get(index), allLeaves);
+      firstLeaves[index + 1] = allLeaves.size();
+    }
+    leaves = List.copyOf(allLeaves);
   }
 
   /** Returns the change fields, the table's columns, and the old values of its non-key columns. */
@@ -99,14 +119,17 @@ public final class FileLayout {
 
   /** Returns an id that no field of {@code schema} or of an earlier version exceeds. */
   public static int getMaxFieldId(Schema schema) {
-    return FIRST_COLUMN_ID + 2 * schema.getVersion() - 1;
+    int childCount = listTypes(schema).mapToInt(DataType::countDescendants).sum();
+    return childCount == 0
+        ? FIRST_COLUMN_ID + 2 * schema.getVersion() - 1
+        : FIRST_CHILD_ID + 2 * childCount - 1;
   }
 
-  static int countChangelogFields(Schema schema) {
+  static int countChangelogLeaves(Schema schema) {
     return CHANGELOG_PREFIX.size()
         + (schema.hasEverHadTtl() ? 1 : 0)
-        + schema.getColumnCount()
-        + schema.getValueColumnCount();
+        + 2 * listTypes(schema).mapToInt(DataType::countLeaves).sum()
+        - schema.getKeyColumnCount();
   }
 
   Schema getSchema() {
@@ -125,17 +148,46 @@ public final class FileLayout {
     return fields;
   }
 
+  List<LeafColumn> getLeaves() {
+    return leaves;
+  }
+
+  /** Passes each nested field's type and index to {@code action}. */
+  void forEachNestedField(ObjIntConsumer<DataType> action) {
+    for (int position = 0; position < fields.size(); position++) {
+      if (fields.get(position).type().isNested()) {
+        action.accept(fields.get(position).type(), firstLeaves[position]);
+      }
+    }
+  }
+
   /** Returns the index of the field that holds table column {@code column}. */
   int getColumnField(int column) {
-    return prefixLength + column;
+    return firstLeaves[prefixLength + column];
   }
 
   int getOldValueField(int slot) {
-    return prefixLength + schema.getColumnCount() + slot;
+    return firstLeaves[prefixLength + schema.getColumnCount() + slot];
   }
 
   boolean hasSameFields(FileLayout other) {
     return isBase == other.isBase && schema.equals(other.schema);
+  }
+
+  private static Stream<DataType> listTypes(Schema schema) {
+    return IntStream.range(0, schema.getColumnCount()).mapToObj(schema::getType);
+  }
+
+  /** The descendants take every second id from {@code firstChildId}, as the columns do. */
+  private static FileField createField(
+      int id, String name, DataType type, boolean required, int firstChildId) {
+    List<FileField> children = new ArrayList<>();
+    int childId = firstChildId;
+    for (Column child : type.children()) {
+      children.add(createField(childId, child.name(), child.type(), !child.nullable(), childId + 2));
+      childId += 2 * (1 + child.type().countDescendants());
+    }
+    return new FileField(id, name, type, required, List.copyOf(children));
   }
 
   private String getFieldName(int column) {

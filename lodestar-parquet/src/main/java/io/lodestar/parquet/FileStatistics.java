@@ -1,5 +1,6 @@
 package io.lodestar.parquet;
 
+import io.lodestar.parquet.column.LeafColumn;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.column.ChunkInfo;
 import java.math.BigInteger;
@@ -35,13 +36,13 @@ final class FileStatistics {
     return sizedRanges;
   }
 
-  static List<ColumnSummary> summarizeColumns(List<FileField> fields, List<RowGroup> groups) {
-    return IntStream.range(0, fields.size())
-        .mapToObj(index -> summarizeColumn(fields.get(index), index, groups))
+  static List<ColumnSummary> summarizeColumns(List<LeafColumn> leaves, List<RowGroup> groups) {
+    return IntStream.range(0, leaves.size())
+        .mapToObj(index -> summarizeColumn(leaves.get(index), index, groups))
         .toList();
   }
 
-  private static ColumnSummary summarizeColumn(FileField field, int index, List<RowGroup> groups) {
+  private static ColumnSummary summarizeColumn(LeafColumn leaf, int index, List<RowGroup> groups) {
     long byteCount = 0;
     long valueCount = 0;
     long nullCount = 0;
@@ -50,19 +51,19 @@ final class FileStatistics {
     for (RowGroup group : groups) {
       ChunkInfo chunk = ChunkInfo.fromFooter(group.getColumns().get(index), /* checksum= */ 0);
       byteCount += chunk.length();
-      valueCount += group.getNum_rows();
+      valueCount += group.getColumns().get(index).getMeta_data().getNum_values();
       nullCount += chunk.nullCount();
       min = Math.min(min, chunk.minValue());
       max = Math.max(max, chunk.maxValue());
     }
     boolean hasBounds = min <= max;
     return new ColumnSummary(
-        field.id(),
+        leaf.fieldId(),
         byteCount,
         valueCount,
         nullCount,
-        hasBounds ? encodeIcebergBound(field.type(), min) : null,
-        hasBounds ? encodeIcebergBound(field.type(), max) : null);
+        hasBounds ? encodeIcebergBound(leaf.type(), min) : null,
+        hasBounds ? encodeIcebergBound(leaf.type(), max) : null);
   }
 
   private static byte[] encodeIcebergBound(DataType type, long value) {

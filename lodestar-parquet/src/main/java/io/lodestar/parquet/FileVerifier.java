@@ -38,7 +38,7 @@ public final class FileVerifier {
         throw new CorruptFileException(file.getName(), "it does not start with PAR1");
       }
       BitSet fields = new BitSet();
-      fields.set(0, footer.layout().getFields().size());
+      fields.set(0, footer.layout().getLeaves().size());
       int group = isWholeFile ? 0 : footer.findGroup(footer.findRows(slice).startRow());
       int endGroup =
           isWholeFile

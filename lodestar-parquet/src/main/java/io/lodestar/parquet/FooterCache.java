@@ -97,7 +97,7 @@ final class FooterCache {
     long layoutBytes = 0;
     if (lastLayout == null || !lastLayout.hasSameFields(layout)) {
       lastLayout = layout;
-      layoutBytes = (long) BYTES_PER_FIELD * layout.getFields().size();
+      layoutBytes = (long) BYTES_PER_FIELD * layout.getLeaves().size();
     }
     FileFooter footer = complete.retainBuckets(buckets, lastLayout);
     var entry = new Entry(footer, layoutBytes + estimateHeapBytes(footer));

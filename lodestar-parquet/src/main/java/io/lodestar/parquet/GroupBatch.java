@@ -123,7 +123,7 @@ final class GroupBatch {
           throw new CorruptFileException(
               file.getName(),
               "column '"
-                  + footer.layout().getFields().get(field).name()
+                  + footer.layout().getLeaves().get(field).getName()
                   + "' of row group "
                   + entry.group()
                   + " fails the checksum");

@@ -1,5 +1,9 @@
 package io.lodestar.parquet;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.parquet.column.NestedAssembler;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -41,6 +45,9 @@ final class PageScanner implements Closeable {
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
   private final GroupPrefetcher prefetcher;
   private final List<ChunkReader> readers = new ArrayList<>();
+
+  /** The selected nested fields, by index. */
+  private final Int2ObjectMap<NestedAssembler> assemblers = new Int2ObjectOpenHashMap<>();
   private @Nullable CompletableFuture<FileFooter> firstFooter;
   private @Nullable FileFooter footer;
   private @Nullable FileLayout layout;
@@ -151,12 +158,18 @@ final class PageScanner implements Closeable {
 
   /** Returns the current page of {@link FileLayout#OFFSET} or of a selected field. */
   ColumnVector readField(int field) throws IOException {
-    return readers.get(field).readPage(pageStartRow);
+    NestedAssembler assembler = assemblers.get(field);
+    return assembler == null
+        ? readers.get(field).readPage(pageStartRow)
+        : assembler.readPage(readers.get(FileLayout.OFFSET_INDEX).getPageIndex());
   }
 
   /** Like {@link #readField}, with {@link ChunkReader#readDensePage}. */
   ColumnVector readDenseField(int field) throws IOException {
-    return readers.get(field).readDensePage(pageStartRow);
+    NestedAssembler assembler = assemblers.get(field);
+    return assembler == null
+        ? readers.get(field).readDensePage(pageStartRow)
+        : assembler.readDensePage(readers.get(FileLayout.OFFSET_INDEX).getPageIndex());
   }
 
   @Override
@@ -199,12 +212,20 @@ final class PageScanner implements Closeable {
       layout = newLayout;
       fields = selector.selectFields(newLayout);
       fields.set(FileLayout.OFFSET_INDEX);
-      prefetcher.setSelection(newLayout, fields, selector::isGroupSelected);
       readers.clear();
-      newLayout
-          .getFields()
-          .forEach(
-              field -> readers.add(new ChunkReader(field.type(), field.required(), decompressor)));
+      newLayout.getLeaves().forEach(leaf -> readers.add(new ChunkReader(leaf, decompressor)));
+      assemblers.clear();
+      newLayout.forEachNestedField(this::selectLeaves);
+      prefetcher.setSelection(newLayout, fields, selector::isGroupSelected);
+    }
+  }
+
+  /** Selects all leaves of a nested field if its index is selected. */
+  private void selectLeaves(DataType type, int field) {
+    if (fields.get(field)) {
+      int endLeaf = field + type.countLeaves();
+      fields.set(field, endLeaf);
+      assemblers.put(field, new NestedAssembler(type, readers.subList(field, endLeaf)));
     }
   }
 
@@ -229,6 +250,7 @@ final class PageScanner implements Closeable {
         readers.get(field).trimPageBuffers(retention);
       }
     }
+    assemblers.values().forEach(assembler -> assembler.discardPage(retention));
   }
 
   private void beginRun(FileFooter.Group group) throws IOException {

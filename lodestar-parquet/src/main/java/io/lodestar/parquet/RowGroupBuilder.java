@@ -1,5 +1,9 @@
 package io.lodestar.parquet;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import io.lodestar.parquet.column.NestedSplitter;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.schema.DataType;
@@ -17,12 +21,19 @@ import org.apache.parquet.format.RowGroup;
 final class RowGroupBuilder implements AutoCloseable {
   static final int MAX_PAGE_INPUT_BYTES = 1 << 20;
 
+  /** Nulls in nested values take few bytes, but a level in each of their leaves. */
+  private static final int MAX_PAGE_LEVEL_COUNT = 1 << 20;
+
   /** For all columns together. A reader holds the dictionaries of a row group uncompressed. */
   private static final int MAX_DICTIONARY_BYTES = 4 << 20;
 
   private final int maxRetainedChunkBytes;
   private final PageCompressor compressor = new PageCompressor();
   private final ChunkWriter[] chunks;
+
+  /** By field index. */
+  private final Map<Integer, NestedSplitter> nestedFields = new HashMap<>();
+
   private int pageRowCount;
   private int pageInputBytes;
   private int rowCount;
@@ -33,21 +44,24 @@ final class RowGroupBuilder implements AutoCloseable {
   RowGroupBuilder(FileLayout layout, int maxRetainedChunkBytes) {
     this.maxRetainedChunkBytes = maxRetainedChunkBytes;
     long dictionaryCount =
-        layout.getFields().stream()
-            .filter(field -> field.type().getWidth() == DataType.VARIABLE_WIDTH)
+        layout.getLeaves().stream()
+            .filter(leaf -> leaf.type().getWidth() == DataType.VARIABLE_WIDTH)
             .count();
     int dictionaryBytes = (int) (MAX_DICTIONARY_BYTES / Math.max(1, dictionaryCount));
     chunks =
-        layout.getFields().stream()
-            .map(
-                field ->
-                    new ChunkWriter(
-                        field.name(), field.type(), field.required(), dictionaryBytes, compressor))
+        layout.getLeaves().stream()
+            .map(leaf -> new ChunkWriter(leaf, dictionaryBytes, compressor))
             .toArray(ChunkWriter[]::new);
+    layout.forEachNestedField(
+        (type, field) ->
+            nestedFields.put(
+                field,
+                new NestedSplitter(type, Arrays.copyOfRange(chunks, field, field + type.countLeaves()))));
   }
 
   ColumnBuffer getBuffer(int field) {
-    return chunks[field].getBuffer();
+    NestedSplitter nested = nestedFields.isEmpty() ? null : nestedFields.get(field);
+    return nested == null ? chunks[field].getBuffer() : nested.getBuffer();
   }
 
   /** Returns the index of the next row in its page. */
@@ -71,11 +85,15 @@ final class RowGroupBuilder implements AutoCloseable {
 
   /** Completes the rows whose values were added to the buffers, and the page if it is full. */
   void endRows(int addedRowCount, int addedInputBytes) throws IOException {
+    long levelCount = 0;
+    for (NestedSplitter nested : nestedFields.values()) {
+      levelCount += nested.splitRows(pageRowCount, addedRowCount);
+    }
     pageRowCount += addedRowCount;
     pageInputBytes += addedInputBytes;
     rowCount += addedRowCount;
     inputBytes += addedInputBytes;
-    if (pageRowCount == ColumnBuffer.MAX_ROW_COUNT || pageInputBytes >= MAX_PAGE_INPUT_BYTES) {
+    if (pageRowCount == ColumnBuffer.MAX_ROW_COUNT || pageInputBytes >= MAX_PAGE_INPUT_BYTES || levelCount >= MAX_PAGE_LEVEL_COUNT) {
       finishPage();
     }
   }
@@ -140,6 +158,7 @@ final class RowGroupBuilder implements AutoCloseable {
       chunk.trimPageBuffers(retention);
       length += chunk.getLength();
     }
+    nestedFields.values().forEach(nested -> nested.trimBuffers(retention));
     pageRowCount = 0;
     pageInputBytes = 0;
   }

@@ -51,7 +51,7 @@ final class RowGroupWriter implements AutoCloseable {
     this.output = output;
     minGroupInputBytes =
         Math.max(
-            MIN_GROUP_INPUT_BYTES, MIN_GROUP_INPUT_BYTES_PER_FIELD * layout.getFields().size());
+            MIN_GROUP_INPUT_BYTES, MIN_GROUP_INPUT_BYTES_PER_FIELD * layout.getLeaves().size());
     builder = new RowGroupBuilder(layout, 2 * MAX_GROUP_BYTES);
     pending.writeInt(FileFooter.MAGIC);
   }
@@ -66,7 +66,7 @@ final class RowGroupWriter implements AutoCloseable {
 
   /** Returns whether the file must end, because its footer allows no further row group. */
   boolean isFull() {
-    return (groups.size() + 1L) * layout.getFields().size() > FileLayout.MAX_CHUNK_COUNT;
+    return (groups.size() + 1L) * layout.getLeaves().size() > FileLayout.MAX_CHUNK_COUNT;
   }
 
   RowGroupBuilder getBuilder() {
@@ -171,7 +171,7 @@ final class RowGroupWriter implements AutoCloseable {
         writtenRowCount,
         groups.stream().map(RowGroup::getFile_offset).toList(),
         sizedRanges,
-        FileStatistics.summarizeColumns(layout.getFields(), groups));
+        FileStatistics.summarizeColumns(layout.getLeaves(), groups));
   }
 
   @Override

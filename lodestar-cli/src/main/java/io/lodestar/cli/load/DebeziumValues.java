@@ -1,5 +1,16 @@
 package io.lodestar.cli.load;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.lodestar.core.json.JsonValues;
+import io.lodestar.core.row.Values;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,6 +38,8 @@ final class DebeziumValues {
   private static final Set<String> PLACEHOLDER_TEXTS =
       Set.of(PLACEHOLDER, Base64.getEncoder().encodeToString(PLACEHOLDER.getBytes(UTF_8)));
 
+  private static final String PLACEHOLDER_UUID = UUID.nameUUIDFromBytes(PLACEHOLDER.getBytes(UTF_8)).toString();
+
   private static final Map<String, ChronoUnit> TIME_UNITS =
       Map.of(
           "io.debezium.time.Date", ChronoUnit.DAYS,
@@ -41,14 +54,26 @@ final class DebeziumValues {
 
   private DebeziumValues() {}
 
+  /** An array has the placeholder as its only element, or the placeholder's bytes as integers. */
   static boolean isUnavailable(JsonNode value) {
-    return value.isTextual() && PLACEHOLDER_TEXTS.contains(value.asText());
+    if (value.isArray() && value.size() == PLACEHOLDER.length()) {
+      return IntStream.range(0, value.size())
+          .allMatch(index -> value.get(index).isInt() && value.get(index).intValue() == PLACEHOLDER.charAt(index));
+    }
+    if (value.isArray() && value.size() == 1) {
+      return PLACEHOLDER_UUID.equals(value.get(0).textValue()) || isUnavailable(value.get(0));
+    }
+    return (value.isTextual() && PLACEHOLDER_TEXTS.contains(value.asText()))
+        || (value.size() == 1 && PLACEHOLDER.equals(value.path(PLACEHOLDER).textValue()));
   }
 
   /** {@code field} is the value's Kafka Connect schema, and missing if the event has none. */
   static JsonNode convertValue(Column column, JsonNode value, JsonNode field) {
     if (value.isNull()) {
       return value;
+    }
+    if (column.type().isNested()) {
+      return convertNested(column, value, field);
     }
     String logicalType = field.path("name").asText();
     Kind kind = column.type().kind();
@@ -78,6 +103,52 @@ final class DebeziumValues {
       return formatTime(column, value, unit == null ? ChronoUnit.DAYS : unit);
     }
     return value;
+  }
+
+  private static JsonNode convertNested(Column column, JsonNode value, JsonNode field) {
+    Kind kind = column.type().kind();
+    List<Column> children = column.type().children();
+    if (value.isTextual()) {
+      // The source's json, jsonb and hstore columns arrive as text.
+      String json = JsonValues.format(JsonValues.parse(column, value.asText()));
+      return JsonNodeFactory.instance.rawValueNode(new RawValue(json));
+    }
+    if (kind == Kind.ARRAY && value.isArray()) {
+      ArrayNode elements = JsonNodeFactory.instance.arrayNode();
+      for (JsonNode element : value) {
+        elements.add(convertChild(column, children.getFirst(), elements.size(), element, field.path("items")));
+      }
+      return elements;
+    }
+    if (kind == Kind.ARRAY || !value.isObject()) {
+      return value;
+    }
+    ObjectNode entries = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) value);
+    if (kind == Kind.MAP) {
+      value.forEachEntry(
+          (key, entry) -> entries.set(key, convertChild(column, children.getLast(), key, entry, field.path("values"))));
+      return entries;
+    }
+    for (Column child : children) {
+      if (value.has(child.name())) {
+        JsonNode childField =
+            field.path("fields").valueStream()
+                .filter(candidate -> candidate.path("field").asText().equals(child.name()))
+                .findFirst()
+                .orElse(MissingNode.getInstance());
+        entries.set(child.name(), convertChild(column, child, null, value.get(child.name()), childField));
+      }
+    }
+    return entries;
+  }
+
+  private static JsonNode convertChild(
+      Column parent, Column child, @Nullable Object index, JsonNode value, JsonNode field) {
+    try {
+      return convertValue(child, value, field);
+    } catch (IllegalArgumentException e) {
+      throw Values.addParent(e, parent, child, index);
+    }
   }
 
   private static JsonNode decodeDecimal(Column column, JsonNode unscaled, JsonNode scale) {

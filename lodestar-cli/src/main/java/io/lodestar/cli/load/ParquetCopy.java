@@ -32,7 +32,7 @@ final class ParquetCopy {
    * Returns {@code file} itself if DuckDB can read it as it is.
    *
    * @param isImported selects columns by name
-   * @param isRaw selects the imported columns for which DuckDB must return the physical values
+   * @param isRaw selects the leaves of imported columns for which DuckDB must return the physical values
    */
   static InputFile createIfNeeded(
       Path file,
@@ -42,12 +42,14 @@ final class ParquetCopy {
       throws IOException {
     var footer = new ParquetFooter(original.metadata().deepCopy(), original.startPosition());
     Map<List<String>, SchemaElement> fieldsByPath = new HashMap<>();
-    for (SchemaElement field : footer.listFields()) {
+    for (List<SchemaElement> elements : footer.listSubtrees()) {
+      SchemaElement field = elements.getFirst();
       if (isImported.test(field.getName())) {
         fieldsByPath.put(List.of(field.getName()), field);
-        if (isRaw.test(field)) {
-          declareAsRaw(field, footer);
-        }
+        ParquetNode.fromElements(elements)
+            .streamLeaves()
+            .filter(leaf -> isRaw.test(leaf.element()))
+            .forEach(leaf -> declareAsRaw(leaf, footer));
       }
     }
     var splitChunks = new IdentityHashMap<ColumnMetaData, SchemaElement>();
@@ -85,14 +87,15 @@ final class ParquetCopy {
     return copy;
   }
 
-  private static void declareAsRaw(SchemaElement field, ParquetFooter footer) {
+  private static void declareAsRaw(ParquetNode leaf, ParquetFooter footer) {
+    SchemaElement field = leaf.element();
     field.unsetLogicalType();
     field.unsetConverted_type();
     if (field.getType() == Type.INT96) {
       // Both types have the same plain and dictionary encodings.
       field.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(INT96_BYTES);
       footer.listChunks().stream()
-          .filter(chunk -> chunk.getPath_in_schema().equals(List.of(field.getName())))
+          .filter(chunk -> chunk.getPath_in_schema().equals(leaf.path()))
           .forEach(chunk -> chunk.setType(Type.FIXED_LEN_BYTE_ARRAY).unsetStatistics());
     }
   }

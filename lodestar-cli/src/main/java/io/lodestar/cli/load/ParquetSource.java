@@ -1,5 +1,6 @@
 package io.lodestar.cli.load;
 
+import java.util.regex.Pattern;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.cli.sql.EmbeddedDatabase.escapePath;
 import static java.util.Objects.requireNonNull;
@@ -48,8 +49,13 @@ import org.jspecify.annotations.Nullable;
  * pages of rows ahead.
  */
 final class ParquetSource implements FieldSource {
-  private static final Map<String, String> LENGTH_FUNCTIONS =
-      Map.of("VARCHAR", "strlen", "JSON", "strlen", "BLOB", "octet_length");
+  private static final Map<String, String> LENGTH_EXPRESSIONS =
+      Map.of("VARCHAR", "strlen(%s)", "JSON", "strlen(%s)", "BLOB", "octet_length(%s)");
+
+  private static final Pattern NESTED_TYPE = Pattern.compile("^(STRUCT|MAP)\\(|\\]$");
+
+  /** The objects of a nested value take several times as much as its text. */
+  private static final String NESTED_LENGTH = "4 * strlen(try(%s::VARCHAR))";
   private static final Map<Object, Long> INFINITE_COUNTS =
       Map.of(
           Timestamps.toInstant(Long.MAX_VALUE),
@@ -99,10 +105,11 @@ final class ParquetSource implements FieldSource {
         connection.prepareStatement("DESCRIBE FROM read_parquet(?, hive_partitioning = false)")) {
       statement.setString(1, escapePath(file));
       for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
-        String function = LENGTH_FUNCTIONS.get(fields.getString(2));
-        if (function != null
+        String type = fields.getString(2);
+        String length = NESTED_TYPE.matcher(type).find() ? NESTED_LENGTH : LENGTH_EXPRESSIONS.get(type);
+        if (length != null
             && matcher.findColumn(fields.getString(1)) != ColumnMatcher.NO_COLUMN) {
-          lengths.append(" + coalesce(" + function + "(c" + names.size() + "), 0)");
+          lengths.append(" + coalesce(" + length.formatted("c" + names.size()) + ", 0)");
         }
         names.add(fields.getString(1));
       }
@@ -131,8 +138,9 @@ final class ParquetSource implements FieldSource {
                 ? !options.truncatesTimestamps
                 : NanosecondTimestamps.isUsedBy(field);
     corrections =
-        footer.listFields().stream()
-            .map(field -> createCorrection(field, calendar, hasRawTime.test(field)))
+        footer.listSubtrees().stream()
+            .map(ParquetNode::fromElements)
+            .map(field -> field.createMapper(leaf -> createCorrection(leaf, calendar, hasRawTime.test(leaf))))
             .toList();
     readableFile =
         ParquetCopy.createIfNeeded(

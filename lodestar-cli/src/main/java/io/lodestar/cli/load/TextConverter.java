@@ -1,5 +1,6 @@
 package io.lodestar.cli.load;
 
+import io.lodestar.core.json.JsonValues;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.lodestar.core.row.Values;
@@ -85,6 +86,7 @@ final class TextConverter {
           };
       case DECIMAL -> Values.parse(column, numbers.normalize(column, text));
       case DATE, TIMESTAMP -> dates.parse(column, text);
+      case ARRAY, MAP, ROW -> JsonValues.parse(column, text);
       default -> Values.parse(column, text);
     };
   }

@@ -99,6 +99,7 @@ final class PlanExpressions {
         switch (column.type().kind()) {
           case UUID -> isCast && resultType.equals("UUID");
           case BYTES -> isDecoding;
+          case ARRAY, MAP, ROW -> false;
           case INT, BIGINT -> EXACT_NUMERIC_TYPES.contains(resultType);
           default -> !isCast && !isDecoding;
         };
@@ -122,6 +123,7 @@ final class PlanExpressions {
       case FLOAT -> (float) value.asDouble();
       case DOUBLE -> value.asDouble();
       case STRING, JSON -> value.asText();
+      case ARRAY, MAP, ROW -> throw new IllegalArgumentException("no key has the type " + type);
       case BYTES ->
           BLOB_ESCAPE
               .matcher(value.asText())

@@ -1,5 +1,7 @@
 package io.lodestar.cli.sql;
 
+import io.lodestar.parquet.FileLayout;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.DataType;
@@ -31,8 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The DuckDB table function {@code f(table VARCHAR, time BIGINT, endTime BIGINT)}, which reads the
- * projected columns of a {@link Relation} on DuckDB's threads. The driver cannot pass UUIDs and
- * bytes, so they are text until {@link #getSelectList} casts them.
+ * projected columns of a {@link Relation} on DuckDB's threads. The driver cannot pass UUIDs, bytes and nested values, so they are text until {@link #getSelectList} casts them.
  */
 final class RelationFunction
     implements DuckDBTableFunction<Relation, RelationFunction.Execution, RelationFunction.Worker> {
@@ -41,7 +42,8 @@ final class RelationFunction
     Relation createRelation(String table, @Nullable Instant time, @Nullable Instant endTime);
   }
 
-  record Execution(int[] fields, Queue<Supplier<Relation.Cursor>> partitions) {}
+  /** {@code nestedColumns} has null for each of {@code fields} that is scalar. */
+  record Execution(int[] fields, @Nullable Column[] nestedColumns, Queue<Supplier<Relation.Cursor>> partitions) {}
 
   /** The partition that one of DuckDB's threads is reading. */
   static final class Worker implements DuckDBTableFunctionState {
@@ -88,6 +90,7 @@ final class RelationFunction
                 (switch (field.type().kind()) {
                       case UUID -> "\"%1$s\"::UUID AS \"%1$s\"";
                       case BYTES -> "from_base64(\"%1$s\") AS \"%1$s\"";
+                      case ARRAY, MAP, ROW -> NestedTransfer.formatExpression(field.name(), field.type()) + " AS \"%s\"";
                       default -> "\"%s\"";
                     })
                     .formatted(field.name()))
@@ -120,7 +123,16 @@ final class RelationFunction
         reportFailure(
             () -> relation.planPartitions(fields, Runtime.getRuntime().availableProcessors()));
     info.setMaxThreads(Math.max(1, partitions.size()));
-    return new Execution(fields, new ConcurrentLinkedQueue<>(partitions));
+    List<FileField> allFields = relation.getFields();
+    @Nullable Column[] nestedColumns = new Column[fields.length];
+    for (int index = 0; index < fields.length; index++) {
+      FileField field = allFields.get(fields[index]);
+      if (field.type().isNested()) {
+        String name = field.name().replaceFirst("^" + FileLayout.OLD_VALUE_PREFIX, "");
+        nestedColumns[index] = new Column(name, field.type(), true);
+      }
+    }
+    return new Execution(fields, nestedColumns, new ConcurrentLinkedQueue<>(partitions));
   }
 
   @Override
@@ -149,6 +161,10 @@ final class RelationFunction
       }
       for (int index = 0; index < fields.length; index++) {
         Object value = cursor.getValue(fields[index]);
+        Column nestedColumn = execution.nestedColumns()[index];
+        if (nestedColumn != null && value != null) {
+          value = NestedTransfer.formatValue(nestedColumn, value, infiniteTimes);
+        }
         infiniteTimes.observeValue(value);
         setValue(vectors[index], row, value);
       }
@@ -181,7 +197,7 @@ final class RelationFunction
       case DECIMAL -> DuckDBLogicalType.decimal(type.precision(), type.scale());
       case DATE -> DuckDBLogicalType.of(DuckDBColumnType.DATE);
       case TIMESTAMP -> DuckDBLogicalType.of(DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE);
-      case STRING, JSON, BYTES, UUID -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
+      case STRING, JSON, BYTES, UUID, ARRAY, MAP, ROW -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
     };
   }
 

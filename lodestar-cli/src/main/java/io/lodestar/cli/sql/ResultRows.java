@@ -134,7 +134,12 @@ public final class ResultRows {
     Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
     for (DriverValue entry : map.getElements()) {
       List<DriverValue> fields = entry.getFields();
-      entries.put(readValue(fields.getFirst()), readValue(fields.getLast()));
+      Object key = readValue(fields.getFirst());
+      // DuckDB does not check the maps that it reads from Parquet.
+      if (entries.containsKey(key)) {
+        throw new SQLDataException("a map has the key '" + key + "' twice");
+      }
+      entries.put(key, readValue(fields.getLast()));
     }
     return entries;
   }

@@ -187,7 +187,11 @@ final class SqlCatalog {
     return tables.entrySet().stream()
         .filter(entry -> words.mentionsTable(entry.getKey()))
         .flatMap(entry -> entry.getValue().schema().getColumns().stream())
-        .anyMatch(column -> column.type().equals(DataType.BYTES));
+        .anyMatch(column -> hasBytes(column.type()));
+  }
+
+  private static boolean hasBytes(DataType type) {
+    return type.equals(DataType.BYTES) || type.children().stream().anyMatch(child -> hasBytes(child.type()));
   }
 
   /** Returns the cause of a query's failure: a table's read, outdated metadata or the query. */

@@ -238,12 +238,8 @@ public final class JsonRequestParser {
       parser.nextToken();
       reader.read(parser);
       checkArgument(parser.nextToken() == null, "invalid JSON: more follows the first value");
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(
-          "invalid JSON: " + e.getOriginalMessage().replaceFirst("\\s*\\([^(]*\\[Source:.*", ""),
-          e);
     } catch (IOException e) {
-      throw new IllegalArgumentException("invalid JSON: " + e.getMessage(), e);
+      throw new IllegalArgumentException(JsonValues.describeSyntaxError(e), e);
     }
   }
 

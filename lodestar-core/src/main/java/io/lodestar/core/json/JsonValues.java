@@ -1,5 +1,7 @@
 package io.lodestar.core.json;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts column values to and from JSON. Decimals, dates, timestamps, UUIDs, NaN and the
- * infinities are strings, and bytes are base64.
+ * infinities are strings, and bytes are base64. An {@code ARRAY} is an array. A {@code ROW} is an object, and so is a {@code MAP}, with the text forms of its keys.
  */
 public final class JsonValues {
   /** Chosen columns of a row, which are written as an object without being decoded first. */
@@ -83,7 +85,7 @@ public final class JsonValues {
     } else if (value instanceof Map<?, ?> fields) {
       generator.writeStartObject();
       for (Map.Entry<?, ?> field : fields.entrySet()) {
-        generator.writeFieldName(String.valueOf(field.getKey()));
+        generator.writeFieldName(Values.format(field.getKey()));
         write(generator, field.getValue());
       }
       generator.writeEndObject();
@@ -128,12 +130,21 @@ public final class JsonValues {
     } else if (token == JsonToken.VALUE_NUMBER_INT && !floating) {
       return Values.convert(column, parser.getNumberValue());
     } else if (token.isNumeric()) {
+      if (parser.isNaN()) {
+        return Values.convert(column, parser.getDoubleValue());
+      }
       // BigDecimal has no negative zero, and a double has too few digits for a decimal.
       boolean isZero = floating && parser.getDecimalValue().signum() == 0;
       return Values.convert(
           column, isZero ? (Object) Double.valueOf(parser.getText()) : parser.getDecimalValue());
     } else if (token.isBoolean()) {
       return Values.convert(column, parser.getBooleanValue());
+    } else if (token == JsonToken.START_ARRAY && kind == DataType.Kind.ARRAY) {
+      return NestedJson.readArray(parser, column);
+    } else if (token == JsonToken.START_OBJECT && kind == DataType.Kind.MAP) {
+      return NestedJson.readMap(parser, column);
+    } else if (token == JsonToken.START_OBJECT && kind == DataType.Kind.ROW) {
+      return NestedJson.readRow(parser, column);
     }
     throw new IllegalArgumentException(
         String.format(
@@ -143,6 +154,33 @@ public final class JsonValues {
             column.name(),
             column.type(),
             token == JsonToken.START_ARRAY ? "array" : "object"));
+  }
+
+  /**
+   * Parses a JSON document as a value of {@code column}, such as a nested value in a CSV field.
+   *
+   * @throws IllegalArgumentException naming the column, if it is not such a value
+   */
+  public static @Nullable Object parse(Column column, String json) {
+    try (JsonParser parser = FACTORY.createParser(json)) {
+      checkArgument(parser.nextToken() != null, "column '%s' has no JSON value", column.name());
+      Object value = read(parser, column);
+      checkArgument(
+          parser.nextToken() == null, "column '%s' has more than one JSON value", column.name());
+      return value;
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "column '%s' has type %s, and its text is %s"
+              .formatted(column.name(), column.type(), describeSyntaxError(e)),
+          e);
+    }
+  }
+
+  static String describeSyntaxError(IOException failure) {
+    return "invalid JSON: "
+        + (failure instanceof JsonProcessingException e
+            ? e.getOriginalMessage().replaceFirst("\\s*\\([^(]*\\[Source:.*", "")
+            : failure.getMessage());
   }
 
   private static void writeProjection(JsonGenerator generator, Projection projection)

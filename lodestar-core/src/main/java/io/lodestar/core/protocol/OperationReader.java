@@ -283,6 +283,7 @@ public final class OperationReader {
       case OperationWriter.IF_COLUMN -> {
         int column = readColumn(input);
         if (Comparison.Operator.fromCode(input.readByte()).hasOperand()) {
+          Cells.checkComparable(schema.getColumn(column));
           Cells.validate(schema.getColumn(column), input);
         }
       }
@@ -310,6 +311,9 @@ public final class OperationReader {
           "column '%s' has type %s and cannot be incremented",
           column.name(),
           column.type());
+      if (action == OperationWriter.MAX || action == OperationWriter.MIN) {
+        Cells.checkComparable(column);
+      }
       actions[index] = (byte) action;
       isSorted &= assignmentCount == 0 || assignedColumns[assignmentCount - 1] < index;
       assignedColumns[assignmentCount++] = index;

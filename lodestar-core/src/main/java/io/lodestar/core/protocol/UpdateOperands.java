@@ -1,5 +1,6 @@
 package io.lodestar.core.protocol;
 
+import io.lodestar.core.row.Cells;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.row.RowBuilder;
@@ -29,6 +30,9 @@ public final class UpdateOperands {
         "the %s of column '%s' is null",
         action == OperationWriter.ADD ? "increment" : "operand",
         name);
+    if (action != OperationWriter.ADD) {
+      Cells.checkComparable(values.getSchema().getColumn(column));
+    }
     values.set(column, value);
     actions[column] = (byte) action;
   }

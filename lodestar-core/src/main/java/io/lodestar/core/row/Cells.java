@@ -1,5 +1,6 @@
 package io.lodestar.core.row;
 
+import io.lodestar.core.schema.SchemaMismatchException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -21,7 +22,11 @@ public final class Cells {
 
   /** Encodes {@code value} after {@link Values#convert}, whose exceptions it passes on. */
   public static void write(Column column, Object value, ByteWriter output) {
-    TypeCodec.of(column.type()).writeCell(column.type(), Values.convert(column, value), output);
+    if (column.type().isNested()) {
+      NestedWriter.writeValue(column, value, output);
+    } else {
+      TypeCodec.of(column.type()).writeCell(column.type(), Values.convert(column, value), output);
+    }
   }
 
   /**
@@ -42,9 +47,20 @@ public final class Cells {
           case DECIMAL -> DecimalCodec.isValid(type, array, offset);
           case STRING -> StringCodec.isUtf8(array, offset, length);
           case JSON -> JsonCodec.isValid(array, offset, length);
+          case ARRAY, MAP, ROW -> NestedValidator.isValid(type, array, offset, length);
         };
     if (!isValid) {
       throw new MalformedDataException("column '" + column.name() + "' holds an invalid " + type);
+    }
+  }
+
+  /** Throws {@link SchemaMismatchException} if {@link #compare} is undefined for {@code column}. */
+  public static void checkComparable(Column column) {
+    if (column.type().isNested()) {
+      throw new SchemaMismatchException(
+          "column '%s' has type %s and cannot be compared; a condition can only test it with IS [NOT] NULL"
+              .formatted(column.name(), column.type()),
+          null);
     }
   }
 

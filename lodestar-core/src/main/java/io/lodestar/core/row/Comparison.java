@@ -98,6 +98,7 @@ public record Comparison(int column, Operator operator, byte[] cell)
     if (value == null) {
       return new Comparison(column, operator, new byte[0]);
     }
+    Cells.checkComparable(schema.getColumn(column));
     DataType type = schema.getType(column);
     Literal literal = TypeCodec.of(type).locateLiteral(type, value);
     if (literal.order() == 0) {

@@ -117,6 +117,7 @@ public final class ComparisonParser {
   }
 
   private static Object parseValue(Column column, Matcher match) {
+    Cells.checkComparable(column);
     String quoted = match.group("quoted");
     checkArgument(
         !"null".equalsIgnoreCase(match.group("bare")),

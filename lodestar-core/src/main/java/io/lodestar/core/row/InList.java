@@ -19,6 +19,7 @@ public record InList(int column, List<byte[]> cells) implements ColumnPredicate 
   /** Compares like {@link Comparison#of}, so a value that the column cannot hold matches no row. */
   public static InList of(Schema schema, String columnName, Collection<?> values) {
     int column = schema.getColumnIndex(columnName);
+    Cells.checkComparable(schema.getColumn(column));
     DataType type = schema.getType(column);
     TreeSet<byte[]> cells = new TreeSet<>((left, right) -> Cells.compare(type, left, 0, right, 0));
     for (Object value : values) {

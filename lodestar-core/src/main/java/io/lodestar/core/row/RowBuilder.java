@@ -90,7 +90,7 @@ public final class RowBuilder {
   @CanIgnoreReturnValue
   public RowBuilder setBytes(int column, byte[] source, int offset, int length) {
     checkArgument(
-        schema.getWidth(column) == DataType.VARIABLE_WIDTH,
+        schema.getWidth(column) == DataType.VARIABLE_WIDTH && !schema.getType(column).isNested(),
         "column '%s' has type %s and cannot hold bytes",
         getName(column),
         schema.getType(column));

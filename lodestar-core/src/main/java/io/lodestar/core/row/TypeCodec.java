@@ -40,6 +40,7 @@ public abstract class TypeCodec {
       case TIMESTAMP -> new TimestampCodec();
       case UUID -> new UuidCodec();
       case JSON -> new JsonCodec();
+      case ARRAY, MAP, ROW -> new NestedCodec();
     };
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.core.row;
 
+import io.lodestar.core.bytes.ByteWriter;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts Java objects and text to column values. The classes of the types are Boolean, Integer,
- * Long, Float, Double, BigDecimal, String, byte[], LocalDate, Instant and UUID.
+ * Long, Float, Double, BigDecimal, String, byte[], LocalDate, Instant and UUID. An {@code ARRAY} is a List, a {@code MAP} is a Map, and a {@code ROW} is a Map from field names.
  */
 public final class Values {
   private static final int MAX_QUOTED_LENGTH = 80;
@@ -34,6 +35,11 @@ public final class Values {
    */
   public static Object convert(Column column, Object value) {
     DataType type = column.type();
+    if (type.isNested()) {
+      var cell = new ByteWriter();
+      NestedWriter.writeValue(column, value, cell);
+      return Cells.read(type, cell.getArray(), 0);
+    }
     try {
       Object converted = TypeCodec.of(type).convertValue(type, value);
       if (converted != null) {
@@ -116,7 +122,45 @@ public final class Values {
     return new BigDecimal(text);
   }
 
-  private static IllegalArgumentException newMismatchException(
+  /**
+   * Returns {@code failure}, which names {@code child}, with the path from {@code parent} instead.
+   *
+   * @param index the position in an array, the key in a map, or null for a field or a key itself
+   */
+  public static IllegalArgumentException addParent(
+      IllegalArgumentException failure, Column parent, Column child, @Nullable Object index) {
+    String prefix = "column '" + child.name();
+    String message = String.valueOf(failure.getMessage());
+    if (!message.startsWith(prefix)) {
+      return failure;
+    }
+    String step =
+        index == null
+            ? "." + child.name()
+            : "[" + Ascii.truncate(format(index), MAX_QUOTED_LENGTH, "...") + "]";
+    return new SchemaMismatchException(
+        "column '" + parent.name() + step + message.substring(prefix.length()), failure.getCause());
+  }
+
+  /** Returns the exception for a {@code key} that occurs twice in a value of the map {@code column}. */
+  public static IllegalArgumentException newDuplicateKeyException(Column column, Object key) {
+    return new IllegalArgumentException(
+        "column '%s' has the key '%s' twice"
+            .formatted(column.name(), Ascii.truncate(format(key), MAX_QUOTED_LENGTH, "...")));
+  }
+
+  /** Returns the exception for a {@code name} that is no field of the row {@code column}. */
+  public static IllegalArgumentException newUnknownFieldException(Column column, @Nullable Object name) {
+    return new SchemaMismatchException(
+        "column '%s' has no field '%s'; its fields are %s"
+            .formatted(
+                column.name(),
+                Ascii.truncate(String.valueOf(name), MAX_QUOTED_LENGTH, "..."),
+                column.type().children().stream().map(Column::name).toList()),
+        null);
+  }
+
+  static IllegalArgumentException newMismatchException(
       Column column, Object value, @Nullable Exception cause) {
     String text =
         Ascii.truncate(

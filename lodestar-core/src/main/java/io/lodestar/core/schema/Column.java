@@ -12,10 +12,8 @@ import java.util.stream.Stream;
 public record Column(String name, DataType type, boolean nullable) {
   private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z][A-Za-z0-9_]*");
   private static final Pattern DEFINITION_SYNTAX =
-      Pattern.compile("(\\S+)\\s+(.+?)(\\s+NOT\\s+NULL|\\s+NULL)?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("(\\S+)\\s+(.+?)(\\s+NOT\\s+NULL|\\s+NULL)?", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
-  /** Matches a comma that is not inside the parentheses of {@code DECIMAL(p,s)}. */
-  private static final Pattern SEPARATOR = Pattern.compile(",(?!\\s*\\d+\\s*\\))");
 
   public Column {
     checkName("column", name);
@@ -40,8 +38,26 @@ public record Column(String name, DataType type, boolean nullable) {
     return splitList(definitions).map(Column::parse).toList();
   }
 
+  /** Splits at the commas outside brackets. The text may end with a comma. */
   static Stream<String> splitList(String definitions) {
-    return SEPARATOR.splitAsStream(definitions);
+    Stream.Builder<String> parts = Stream.builder();
+    int start = 0;
+    int depth = 0;
+    for (int index = 0; index < definitions.length(); index++) {
+      char character = definitions.charAt(index);
+      if (character == '(' || character == '<') {
+        depth++;
+      } else if (character == ')' || character == '>') {
+        depth--;
+      } else if (character == ',' && depth == 0) {
+        parts.add(definitions.substring(start, index));
+        start = index + 1;
+      }
+    }
+    if (start == 0 || start < definitions.length()) {
+      parts.add(definitions.substring(start));
+    }
+    return parts.build();
   }
 
   /** The inverse of {@link #parseList}. */

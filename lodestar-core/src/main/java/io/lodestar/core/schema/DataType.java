@@ -1,5 +1,6 @@
 package io.lodestar.core.schema;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -8,8 +9,13 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The type of a column. Only {@code DECIMAL} has a precision and a scale. */
-public record DataType(Kind kind, int precision, int scale) {
+/**
+ * The type of a column. Only {@code DECIMAL} has a precision and a scale.
+ *
+ * @param children the {@code element} of an {@code ARRAY}, the {@code key} and {@code value} of a
+ *     {@code MAP}, or the fields of a {@code ROW}; empty for a scalar type. All but a key are nullable.
+ */
+public record DataType(Kind kind, int precision, int scale, List<Column> children) {
   /** The type without its parameters. */
   public enum Kind {
     BOOLEAN(1),
@@ -23,7 +29,10 @@ public record DataType(Kind kind, int precision, int scale) {
     DATE(4),
     TIMESTAMP(8),
     UUID(16),
-    JSON(VARIABLE_WIDTH);
+    JSON(VARIABLE_WIDTH),
+    ARRAY(VARIABLE_WIDTH),
+    MAP(VARIABLE_WIDTH),
+    ROW(VARIABLE_WIDTH);
 
     private final int width;
 
@@ -44,7 +53,7 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType UUID = of(Kind.UUID);
   public static final DataType JSON = of(Kind.JSON);
 
-  /** The result of {@link #getWidth} for strings and bytes. */
+  /** The result of {@link #getWidth} for strings, bytes and nested types. */
   public static final int VARIABLE_WIDTH = 0;
 
   /** The greatest precision whose unscaled values fit in a long. */
@@ -66,15 +75,37 @@ public record DataType(Kind kind, int precision, int scale) {
     } else {
       checkArgument(precision == 0 && scale == 0, "%s takes no precision or scale", kind);
     }
+    children = List.copyOf(children);
+    NestedTypes.checkChildren(kind, children);
+  }
+
+  /** Creates a scalar type. */
+  public DataType(Kind kind, int precision, int scale) {
+    this(kind, precision, scale, List.of());
+  }
+
+  public static DataType ofArray(DataType elementType) {
+    return new DataType(Kind.ARRAY, 0, 0, NestedTypes.createArrayChildren(elementType));
+  }
+
+  public static DataType ofMap(DataType keyType, DataType valueType) {
+    return new DataType(Kind.MAP, 0, 0, NestedTypes.createMapChildren(keyType, valueType));
+  }
+
+  public static DataType ofRow(List<Column> fields) {
+    return new DataType(Kind.ROW, 0, 0, fields);
   }
 
   public static DataType ofDecimal(int precision, int scale) {
     return new DataType(Kind.DECIMAL, precision, scale);
   }
 
-  /** Parses a type name in any letter case, such as {@code bigint} or {@code DECIMAL(10,2)}. */
+  /** Parses a type name in any letter case, such as {@code bigint}, {@code DECIMAL(10,2)} or {@code ARRAY<ROW<sku STRING, quantity INT>>}. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static DataType parse(String text) {
+    if (text.indexOf('<') >= 0) {
+      return NestedTypes.parseType(text.trim());
+    }
     String name = text.trim().toUpperCase(Locale.ROOT);
     Matcher decimal = DECIMAL_SYNTAX.matcher(name);
     if (decimal.matches()) {
@@ -83,14 +114,14 @@ public record DataType(Kind kind, int precision, int scale) {
           Integer.parseInt(decimal.group(1)), scale == null ? 0 : Integer.parseInt(scale));
     }
     for (Kind kind : Kind.values()) {
-      if (kind != Kind.DECIMAL && kind.name().equals(name)) {
+      if (kind != Kind.DECIMAL && !NestedTypes.isNested(kind) && kind.name().equals(name)) {
         return of(kind);
       }
     }
     throw new IllegalArgumentException(
         "unknown type '"
             + text.trim()
-            + "'; expected BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP, UUID or JSON");
+            + "'; expected BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP, UUID, JSON, " + NestedTypes.SYNTAX);
   }
 
   /** Returns the length of an encoded cell in bytes, or {@link #VARIABLE_WIDTH}. */
@@ -101,6 +132,29 @@ public record DataType(Kind kind, int precision, int scale) {
   /** Returns whether the values are strings, which are stored as UTF-8. */
   public boolean isText() {
     return kind == Kind.STRING || kind == Kind.JSON;
+  }
+
+  /** Returns whether this is an {@code ARRAY}, a {@code MAP} or a {@code ROW}. */
+  public boolean isNested() {
+    return NestedTypes.isNested(kind);
+  }
+
+  /** Returns the number of scalar types in this one, each of which is a column in Parquet. */
+  public int countLeaves() {
+    int count = 0;
+    for (int index = 0; index < children.size(); index++) {
+      count += children.get(index).type().countLeaves();
+    }
+    return Math.max(1, count);
+  }
+
+  /** Returns the number of children at all depths. */
+  public int countDescendants() {
+    int count = children.size();
+    for (Column child : children) {
+      count += child.type().countDescendants();
+    }
+    return count;
   }
 
   /** Returns whether a column of this type can be incremented. */
@@ -126,7 +180,13 @@ public record DataType(Kind kind, int precision, int scale) {
   @JsonValue
   @Override
   public String toString() {
-    return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
+    return switch (kind) {
+      case DECIMAL -> "DECIMAL(" + precision + "," + scale + ")";
+      case ARRAY -> "ARRAY<" + children.get(0).type() + ">";
+      case MAP -> "MAP<" + children.get(0).type() + ", " + children.get(1).type() + ">";
+      case ROW -> "ROW<" + Column.formatList(children) + ">";
+      default -> kind.name();
+    };
   }
 
   private static DataType of(Kind kind) {

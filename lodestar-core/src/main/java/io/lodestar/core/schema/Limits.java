@@ -7,6 +7,18 @@ public final class Limits {
   /** The limit on the columns that a table has ever had, plus its drops, renames and widenings. */
   public static final int MAX_SCHEMA_VERSION = 1023;
 
+  /** The limit on the {@code ARRAY}, {@code MAP} and {@code ROW} types around a scalar type. */
+  public static final int MAX_NESTING_DEPTH = 16;
+
+  /** The limit on {@link DataType#countDescendants} of all columns that a table has ever had. */
+  public static final int MAX_NESTED_FIELD_COUNT = 1000;
+
+  /**
+   * The limit on the scalars in one nested value. A null or empty part counts as {@link
+   * DataType#countLeaves} of its type, since Parquet stores that many levels for it.
+   */
+  public static final int MAX_NESTED_SCALAR_COUNT = 1 << 20;
+
   public static final int MAX_NAME_LENGTH = 128;
   public static final int MAX_BUCKET_COUNT = 65_536;
   public static final int MAX_KEY_BYTES = 8 << 10;

@@ -140,6 +140,11 @@ public final class Schema {
           !column.type().equals(DataType.JSON),
           "key column '%s' cannot be JSON, because equal documents can differ in their text",
           column.name());
+      checkArgument(
+          !column.type().isNested(),
+          "key column '%s' cannot have the nested type %s",
+          column.name(),
+          column.type());
     }
     this.primaryKey =
         Arrays.stream(keyColumns).mapToObj(column -> getColumn(column).name()).toList();

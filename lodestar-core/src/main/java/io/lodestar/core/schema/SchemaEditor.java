@@ -36,6 +36,8 @@ final class SchemaEditor {
   /** SQL engines ignore letter case, so names that differ only in case would collide there. */
   private final Set<String> foldedNames = new HashSet<>();
 
+  private int nestedFieldCount;
+
   SchemaEditor(List<Column> initialColumns, List<String> primaryKey) {
     for (Column column : initialColumns) {
       addColumn(
@@ -78,6 +80,15 @@ final class SchemaEditor {
 
   private void addColumn(Column column) {
     takeName(column.name(), columns.size());
+    if (column.type().isNested()) {
+      nestedFieldCount += column.type().countDescendants();
+      checkArgument(
+          nestedFieldCount <= Limits.MAX_NESTED_FIELD_COUNT,
+          "column '%s' takes the table to %s nested fields, dropped ones included; the limit is %s",
+          column.name(),
+          nestedFieldCount,
+          Limits.MAX_NESTED_FIELD_COUNT);
+    }
     columns.add(column);
   }
 

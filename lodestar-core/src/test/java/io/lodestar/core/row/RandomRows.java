@@ -1,5 +1,8 @@
 package io.lodestar.core.row;
 
+import java.util.function.Supplier;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
@@ -20,6 +23,11 @@ public final class RandomRows {
               "BOOLEAN;INT;BIGINT;FLOAT;DOUBLE;DECIMAL(9,2);DECIMAL(18,0);DECIMAL(38,10);STRING;BYTES;DATE;TIMESTAMP;UUID"
                   .split(";", -1))
           .map(DataType::parse)
+          .toList();
+
+  private static final List<DataType> KEY_TYPES =
+      TYPES.stream()
+          .filter(type -> !List.of(DataType.FLOAT, DataType.DOUBLE, DataType.BYTES).contains(type))
           .toList();
 
   private RandomRows() {}
@@ -71,7 +79,48 @@ public final class RandomRows {
       case TIMESTAMP -> Timestamps.toInstant(number >> 1);
       case JSON -> "[" + random.nextInt() + "]";
       case UUID -> new UUID(random.nextLong(), random.nextLong());
+      case ARRAY -> {
+        List<Object> elements = new ArrayList<>();
+        for (int remaining = drawCount(type, random); remaining > 0; remaining--) {
+          elements.add(drawValue(type.children().get(0), random));
+        }
+        yield elements;
+      }
+      case MAP -> {
+        Map<Object, Object> entries = new LinkedHashMap<>();
+        for (int remaining = drawCount(type, random); remaining > 0; remaining--) {
+          entries.put(drawValue(type.children().get(0), random), drawValue(type.children().get(1), random));
+        }
+        yield entries;
+      }
+      case ROW -> {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        type.children().forEach(field -> fields.put(field.name(), drawValue(field, random)));
+        yield fields;
+      }
     };
+  }
+
+  /** Draws a nested type of at most {@code maxDepth}, or a scalar one if that is 0. */
+  public static DataType drawNestedType(RandomGenerator random, int maxDepth) {
+    if (maxDepth == 0) {
+      return TYPES.get(random.nextInt(TYPES.size()));
+    }
+    Supplier<DataType> children = () -> drawNestedType(random, random.nextInt(maxDepth));
+    return switch (random.nextInt(3)) {
+      case 0 -> DataType.ofArray(children.get());
+      case 1 -> DataType.ofMap(KEY_TYPES.get(random.nextInt(KEY_TYPES.size())), children.get());
+      default ->
+          DataType.ofRow(
+              IntStream.range(0, random.nextInt(1, random.nextInt(4) == 0 ? 11 : 4))
+                  .mapToObj(index -> new Column("f" + index, children.get(), true))
+                  .toList());
+    };
+  }
+
+  private static int drawCount(DataType type, RandomGenerator random) {
+    boolean isInnermost = type.countDescendants() == type.children().size();
+    return random.nextInt(isInnermost && random.nextInt(50) == 0 ? 200 : 4);
   }
 
   public static RowBuilder buildRow(Schema schema, Object[] values) {

@@ -92,6 +92,7 @@ final class RandomData {
                   "2026-11-01T09:00:00.000001Z",
                   "2026-11-01T09:00:00.001Z");
           case JSON -> List.of("null", "{}");
+          case ARRAY, MAP, ROW -> throw new IllegalArgumentException(type + " is not a scalar type");
           case UUID ->
               List.of(
                   "00000000-0000-0000-0000-000000000000",
@@ -100,12 +101,12 @@ final class RandomData {
         });
   }
 
-  /** JSON is omitted, because it cannot be a key and Flink treats it as a string. */
+  /** JSON and the nested types after it are omitted, because they cannot be keys. */
   private DataType drawType() {
     DataType.Kind kind =
         drawElement(
             Arrays.stream(DataType.Kind.values())
-                .filter(other -> other != DataType.Kind.JSON)
+                .filter(other -> other.compareTo(DataType.Kind.JSON) < 0)
                 .toList());
     return kind == DataType.Kind.DECIMAL
         ? DataType.ofDecimal(drawElement(List.of(9, 18, 19, 30)), drawCount(2, 4))

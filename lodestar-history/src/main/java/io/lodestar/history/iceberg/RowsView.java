@@ -1,5 +1,6 @@
 package io.lodestar.history.iceberg;
 
+import io.lodestar.parquet.FileLayout;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -338,10 +339,11 @@ public final class RowsView {
 
   private String createSchema(Schema schema) {
     List<Types.NestedField> fields = new ArrayList<>();
-    for (Column column : schema.getColumns()) {
-      fields.add(
-          Types.NestedField.optional(
-              fields.size() + 1, column.name(), TableKind.convertType(column.type())));
+    // The ids of a nested column's parts are above those of all columns.
+    for (Types.NestedField field : TableKind.convertFields(FileLayout.getBaseFields(schema))) {
+      if (schema.hasColumn(field.name())) {
+        fields.add(Types.NestedField.optional(fields.size() + 1, field.name(), field.type()));
+      }
     }
     if (validFromTimestamp.isPresent()) {
       for (String name : List.of("_valid_from", "_valid_to")) {

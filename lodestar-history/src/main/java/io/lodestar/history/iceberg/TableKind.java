@@ -76,18 +76,7 @@ public enum TableKind {
     if (this == BASES) {
       fields.add(BASE_OFFSET);
     }
-    return new org.apache.iceberg.Schema(
-        schema.getColumnCount(),
-        fields.stream()
-            .map(
-                field ->
-                    Types.NestedField.builder()
-                        .withId(field.id())
-                        .withName(field.name())
-                        .ofType(convertType(field.type()))
-                        .isOptional(!field.required())
-                        .build())
-            .toList());
+    return new org.apache.iceberg.Schema(schema.getColumnCount(), convertFields(fields));
   }
 
   /** Returns the partition spec, whose first field has int values. */
@@ -100,7 +89,22 @@ public enum TableKind {
     };
   }
 
-  static Type convertType(DataType type) {
+  static List<Types.NestedField> convertFields(List<FileField> fields) {
+    return fields.stream()
+        .map(
+            field ->
+                Types.NestedField.builder()
+                    .withId(field.id())
+                    .withName(field.name())
+                    .ofType(convertType(field))
+                    .isOptional(!field.required())
+                    .build())
+        .toList();
+  }
+
+  private static Type convertType(FileField field) {
+    DataType type = field.type();
+    List<FileField> children = field.children();
     return switch (type.kind()) {
       case BOOLEAN -> Types.BooleanType.get();
       case INT -> Types.IntegerType.get();
@@ -113,6 +117,14 @@ public enum TableKind {
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withZone();
       case UUID -> Types.UUIDType.get();
+      case ARRAY -> Types.ListType.ofOptional(children.getFirst().id(), convertType(children.getFirst()));
+      case MAP ->
+          Types.MapType.ofOptional(
+              children.getFirst().id(),
+              children.getLast().id(),
+              convertType(children.getFirst()),
+              convertType(children.getLast()));
+      case ROW -> Types.StructType.of(convertFields(children));
     };
   }
 }

@@ -25,6 +25,9 @@ import org.apache.parquet.format.Util;
 public final class ChunkReader {
   private final Type type;
   private final boolean required;
+  private final boolean isNested;
+  private final LevelReader repetitionLevels;
+  private final LevelReader definitionLevels;
   private final ZstdDecompressCtx decompressor;
   private final ColumnVector vector;
   private final ByteWriter body = new ByteWriter();
@@ -39,14 +42,22 @@ public final class ChunkReader {
   private int pageHeaderOffset;
   private int pageStartRow;
   private int pageEndRow;
+
+  // The current data page as a range of page indexes, which is empty whenever that of rows is.
+  private int pageStartIndex;
+  private int pageEndIndex;
+
   private int valueCount;
   private boolean isIndexedByRow;
 
-  public ChunkReader(DataType dataType, boolean required, ZstdDecompressCtx decompressor) {
-    this.required = required;
+  public ChunkReader(LeafColumn leaf, ZstdDecompressCtx decompressor) {
+    required = leaf.maxDefinitionLevel() == 0;
+    isNested = leaf.isNested();
+    repetitionLevels = new LevelReader(leaf.maxRepetitionLevel());
+    definitionLevels = new LevelReader(leaf.maxDefinitionLevel());
     this.decompressor = decompressor;
-    type = PhysicalTypes.getPhysicalType(dataType);
-    vector = new ColumnVector(dataType);
+    type = PhysicalTypes.getPhysicalType(leaf.type());
+    vector = new ColumnVector(leaf.type());
     Arrays.fill(vector.presence, -1L);
   }
 
@@ -68,9 +79,14 @@ public final class ChunkReader {
     return pageEndRow;
   }
 
+  /** Returns the number of data pages before the current one, which all columns share. */
+  public int getPageIndex() {
+    return pageStartIndex;
+  }
+
   /** Returns the page that holds {@code row}. The result is valid until the next call. */
   public ColumnVector readPage(int row) throws IOException {
-    seekToPage(row);
+    seekToPage(row, Integer.MAX_VALUE);
     if (!isIndexedByRow) {
       vector.indexByRow();
       isIndexedByRow = true;
@@ -83,7 +99,7 @@ public final class ChunkReader {
    * cannot be used for the same page.
    */
   public ColumnVector readDensePage(int row) throws IOException {
-    seekToPage(row);
+    seekToPage(row, Integer.MAX_VALUE);
     checkState(
         !isIndexedByRow || valueCount == 0 || valueCount == pageEndRow - pageStartRow,
         "the page was already read by row");
@@ -102,7 +118,40 @@ public final class ChunkReader {
       // The page is decoded again if it is requested again.
       nextHeaderOffset = pageHeaderOffset;
       pageEndRow = pageStartRow;
+      pageEndIndex = pageStartIndex;
+      repetitionLevels.releaseArray();
+      definitionLevels.releaseArray();
     }
+  }
+
+  /**
+   * Decodes a page into {@link #getVector}, densely. The pages of a nested leaf are found only this
+   * way, because their headers count levels and not rows.
+   */
+  void seekToPageIndex(int pageIndex) throws IOException {
+    seekToPage(Integer.MAX_VALUE, pageIndex);
+  }
+
+  ColumnVector getVector() {
+    return vector;
+  }
+
+  /** Returns the number of non-null values in the current page. */
+  int getValueCount() {
+    return valueCount;
+  }
+
+  /** Returns the number of values, nulls and empty collections in the current page. */
+  int getLevelCount() {
+    return pageEndRow - pageStartRow;
+  }
+
+  int getRepetitionLevel(int index) {
+    return repetitionLevels.getLevel(index);
+  }
+
+  int getDefinitionLevel(int index) {
+    return definitionLevels.getLevel(index);
   }
 
   /** Returns the capacity of the buffers for a page and the dictionary. */
@@ -116,11 +165,12 @@ public final class ChunkReader {
     return body.getArray().length + (long) Long.BYTES * vector.values.length;
   }
 
-  private void seekToPage(int row) throws IOException {
-    if (row < pageStartRow) {
+  /** Decodes the first page that holds {@code row} or has {@code pageIndex}. */
+  private void seekToPage(int row, int pageIndex) throws IOException {
+    if (row < pageStartRow || pageIndex < pageStartIndex) {
       rewind();
     }
-    while (row >= pageEndRow) {
+    while (row >= pageEndRow && pageIndex >= pageEndIndex) {
       pageHeaderOffset = nextHeaderOffset;
       ByteArrayInputStream input =
           new ByteArrayInputStream(chunk, nextHeaderOffset, chunkEnd - nextHeaderOffset);
@@ -133,7 +183,8 @@ public final class ChunkReader {
       }
       pageStartRow = pageEndRow;
       pageEndRow += header.getData_page_header().getNum_values();
-      if (row < pageEndRow) {
+      pageStartIndex = pageEndIndex++;
+      if (row < pageEndRow || pageIndex < pageEndIndex) {
         decodePage(
             decompress(header, bodyOffset, body), header.getData_page_header().getEncoding());
       }
@@ -145,6 +196,8 @@ public final class ChunkReader {
     pageHeaderOffset = chunkStart;
     pageStartRow = 0;
     pageEndRow = 0;
+    pageStartIndex = 0;
+    pageEndIndex = 0;
   }
 
   /** Returns the body of the dictionary page at {@code bodyOffset} of the chunk's array. */
@@ -178,7 +231,13 @@ public final class ChunkReader {
 
   private void decodePage(ByteReader input, Encoding encoding) {
     int rowCount = pageEndRow - pageStartRow;
-    valueCount = required ? rowCount : DefinitionLevels.decode(input, rowCount, vector.presence);
+    if (isNested) {
+      repetitionLevels.wrap(input);
+      definitionLevels.wrap(input);
+      valueCount = definitionLevels.countMaxLevels(rowCount);
+    } else {
+      valueCount = required ? rowCount : DefinitionLevels.decode(input, rowCount, vector.presence);
+    }
     isIndexedByRow = valueCount == 0 || valueCount == rowCount;
     vector.indexByValue();
     if (valueCount == 0) {

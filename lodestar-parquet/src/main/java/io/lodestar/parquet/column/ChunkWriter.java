@@ -30,35 +30,33 @@ public final class ChunkWriter {
    */
   private static final int BACKOFF_CHUNK_COUNT = 16;
 
-  private final String name;
-  private final DataType dataType;
+  private final LeafColumn leaf;
   private final Type type;
-  private final boolean required;
   private final PageCompressor compressor;
   private final ColumnBuffer page;
+  private final LevelWriter repetitionLevels;
+  private final LevelWriter definitionLevels;
   private final @Nullable DictionaryEncoder dictionary;
   private final ByteWriter dataPages = new ByteWriter();
   private final Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
   private @Nullable ChunkReader sourceReader;
   private int dictionaryBackoff;
-  private long rowCount;
+
+  /** The rows of a flat column, and the levels of a nested leaf. */
+  private long entryCount;
+
   private long nullCount;
   private long uncompressedLength;
   private long minValue = Long.MAX_VALUE;
   private long maxValue = Long.MIN_VALUE;
 
-  public ChunkWriter(
-      String name,
-      DataType dataType,
-      boolean required,
-      int maxDictionaryBytes,
-      PageCompressor compressor) {
-    this.name = name;
-    this.dataType = dataType;
-    this.required = required;
+  public ChunkWriter(LeafColumn leaf, int maxDictionaryBytes, PageCompressor compressor) {
+    this.leaf = leaf;
     this.compressor = compressor;
-    type = PhysicalTypes.getPhysicalType(dataType);
-    page = new ColumnBuffer(dataType);
+    type = PhysicalTypes.getPhysicalType(leaf.type());
+    page = new ColumnBuffer(leaf.type());
+    repetitionLevels = new LevelWriter(leaf.maxRepetitionLevel());
+    definitionLevels = new LevelWriter(leaf.maxDefinitionLevel());
     dictionary = type == Type.BYTE_ARRAY ? new DictionaryEncoder(maxDictionaryBytes) : null;
   }
 
@@ -71,15 +69,29 @@ public final class ChunkWriter {
     return dataPages.getLength();
   }
 
+  /** Adds the levels of a value, a null or an empty collection to the page of a nested leaf. */
+  void addLevels(int repetitionLevel, int definitionLevel) {
+    repetitionLevels.addLevel(repetitionLevel);
+    definitionLevels.addLevel(definitionLevel);
+  }
+
+  int getLevelCount() {
+    return definitionLevels.getCount();
+  }
+
   /** Encodes the buffer as a page of {@code pageRowCount} rows, and clears it. */
   public void finishPage(int pageRowCount) throws IOException {
     ByteWriter body = compressor.body;
     body.clear();
-    if (required) {
+    int pageEntryCount = leaf.isNested() ? getLevelCount() : pageRowCount;
+    if (leaf.isNested()) {
+      repetitionLevels.finishPage(body);
+      definitionLevels.finishPage(body);
+    } else if (leaf.maxDefinitionLevel() == 0) {
       checkState(
           page.valueCount == pageRowCount,
           "required column '%s' has %s values in %s rows",
-          name,
+          leaf.path().get(0),
           page.valueCount,
           pageRowCount);
     } else {
@@ -90,10 +102,10 @@ public final class ChunkWriter {
     PageHeader header =
         new PageHeader()
             .setData_page_header(
-                new DataPageHeader(pageRowCount, encoding, Encoding.RLE, Encoding.RLE));
+                new DataPageHeader(pageEntryCount, encoding, Encoding.RLE, Encoding.RLE));
     uncompressedLength += compressor.writePage(header, body, dataPages);
-    rowCount += pageRowCount;
-    nullCount += pageRowCount - page.valueCount;
+    entryCount += pageEntryCount;
+    nullCount += pageEntryCount - page.valueCount;
     page.clear();
   }
 
@@ -104,10 +116,10 @@ public final class ChunkWriter {
    */
   public void appendChunk(ChunkInfo source, byte[] array, int offset) throws IOException {
     if (sourceReader == null) {
-      sourceReader = new ChunkReader(dataType, required, compressor.getDecompressor());
+      sourceReader = new ChunkReader(leaf, compressor.getDecompressor());
     }
     sourceReader.wrap(source, array, offset);
-    long initialRowCount = rowCount;
+    int pageIndex = 0;
     long totalNullCount = nullCount + source.nullCount();
     int end = offset + source.length();
     ByteArrayInputStream input = new ByteArrayInputStream(array, offset, source.length());
@@ -125,22 +137,24 @@ public final class ChunkWriter {
                     sourceReader.readDictionaryBody(header, headerOffset + headerLength));
         continue;
       }
-      int pageRowCount = header.getData_page_header().getNum_values();
+      int pageEntryCount = header.getData_page_header().getNum_values();
       Encoding encoding = header.getData_page_header().getEncoding();
       boolean usesDictionary = encoding == Encoding.RLE_DICTIONARY;
       if ((usesDictionary && !sharesDictionary) || !source.isCompressed()) {
-        page.copyPage(sourceReader.readDensePage((int) (rowCount - initialRowCount)), pageRowCount);
-        finishPage(pageRowCount);
+        sourceReader.seekToPageIndex(pageIndex);
+        copyPage(sourceReader);
+        finishPage(pageEntryCount);
       } else {
         dataPages.writeBytes(array, headerOffset, headerLength + header.getCompressed_page_size());
         encodings.add(encoding);
         uncompressedLength += headerLength + header.getUncompressed_page_size();
-        rowCount += pageRowCount;
+        entryCount += pageEntryCount;
         if (!usesDictionary) {
           // Other readers may expect a chunk's dictionary-encoded pages to come first.
           dictionaryBackoff = Math.max(dictionaryBackoff, 1);
         }
       }
+      pageIndex++;
     }
     nullCount = totalNullCount;
     minValue = Math.min(minValue, source.minValue());
@@ -177,15 +191,15 @@ public final class ChunkWriter {
     metadata
         .setType(type)
         .setEncodings(List.copyOf(encodings))
-        .setPath_in_schema(List.of(name))
+        .setPath_in_schema(leaf.path())
         .setCodec(CompressionCodec.ZSTD)
-        .setNum_values(rowCount)
+        .setNum_values(entryCount)
         .setTotal_uncompressed_size(uncompressedLength)
         .setTotal_compressed_size(output.getLength() - start)
         .setStatistics(statistics);
     dataPages.clear();
     encodings.clear();
-    rowCount = 0;
+    entryCount = 0;
     nullCount = 0;
     uncompressedLength = 0;
     minValue = Long.MAX_VALUE;
@@ -208,9 +222,21 @@ public final class ChunkWriter {
     }
   }
 
+  private void copyPage(ChunkReader source) {
+    page.copyPage(source.getVector(), source.getValueCount());
+    for (int index = 0; leaf.isNested() && index < source.getLevelCount(); index++) {
+      addLevels(source.getRepetitionLevel(index), source.getDefinitionLevel(index));
+    }
+  }
+
   private Encoding encodeValues(ByteWriter body) {
     if (dictionary != null && dictionaryBackoff == 0) {
-      if (dictionary.encode(page, compressor.scratchValues, body)) {
+      // A page of a nested leaf can have more values than rows. Ids are packed eight at a time.
+      long[] ids =
+          page.valueCount <= ColumnBuffer.MAX_ROW_COUNT
+              ? compressor.scratchValues
+              : new long[page.valueCount + Byte.SIZE];
+      if (dictionary.encode(page, ids, body)) {
         return Encoding.RLE_DICTIONARY;
       }
       dictionaryBackoff = BACKOFF_CHUNK_COUNT;

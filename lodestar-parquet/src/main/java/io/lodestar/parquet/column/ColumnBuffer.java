@@ -88,11 +88,34 @@ public final class ColumnBuffer {
     }
   }
 
-  /** Replaces the content with a dense page that has {@code rowCount} rows. */
-  void copyPage(ColumnVector page, int rowCount) {
+  /** Adds one cell to a nested leaf, whose levels tell its row, and returns the cell's end. */
+  int addCell(byte[] array, int offset) {
+    if (valueCount == values.length) {
+      values = Arrays.copyOf(values, values.length * 2);
+    }
+    int position = offset;
+    int length = width;
+    switch (width) {
+      case Long.BYTES -> values[valueCount++] = Bytes.getLong(array, position);
+      case Integer.BYTES -> values[valueCount++] = Bytes.getInt(array, position);
+      case Byte.BYTES -> values[valueCount++] = array[position];
+      default -> {
+        if (width == DataType.VARIABLE_WIDTH) {
+          length = Bytes.getVarInt(array, position);
+          position += Bytes.getVarIntLength(length);
+        }
+        values[valueCount++] = length;
+        contents.writeBytes(array, position, length);
+      }
+    }
+    return position + length;
+  }
+
+  /** Replaces the content with a dense page that has {@code pageValueCount} non-null values. */
+  void copyPage(ColumnVector page, int pageValueCount) {
     clear();
     System.arraycopy(page.presence, 0, presence, 0, presence.length);
-    valueCount = page.countValuesBefore(rowCount);
+    valueCount = pageValueCount;
     if (values.length < valueCount) {
       values = new long[IntMath.ceilingPowerOfTwo(valueCount)];
     }

@@ -15,7 +15,7 @@ import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.UUIDType;
 
-/** Maps column types to the Parquet types that Iceberg expects. */
+/** Maps scalar types to the Parquet types that Iceberg expects. */
 public final class PhysicalTypes {
   /** The length of a UUID and of a decimal with more than 18 digits. */
   static final int FIXED_LENGTH = 16;
@@ -57,7 +57,7 @@ public final class PhysicalTypes {
               .setScale(type.scale())
               .setLogicalType(LogicalType.DECIMAL(new DecimalType(type.scale(), type.precision())));
       case UUID -> element.setLogicalType(LogicalType.UUID(new UUIDType()));
-      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, BYTES -> element;
+      default -> element;
     };
   }
 
@@ -80,6 +80,7 @@ public final class PhysicalTypes {
           type.getWidth() == FIXED_LENGTH
               ? Type.FIXED_LEN_BYTE_ARRAY
               : type.precision() <= MAX_INT32_PRECISION ? Type.INT32 : Type.INT64;
+      case ARRAY, MAP, ROW -> throw new IllegalArgumentException(type + " is not a scalar type");
     };
   }
 }

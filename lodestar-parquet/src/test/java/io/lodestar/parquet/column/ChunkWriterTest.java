@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class ChunkWriterTest {
+  private static final LeafColumn LEAF = LeafColumn.ofFlatField(1, "state", DataType.STRING, /* required= */ true);
+
   /** {@code dataPages} are the stored bytes that follow the dictionary. */
   private record Chunk(ChunkInfo info, ByteWriter bytes, String dataPages) {}
 
@@ -43,7 +45,7 @@ class ChunkWriterTest {
   }
 
   private ChunkWriter createWriter() {
-    return new ChunkWriter("state", DataType.STRING, /* required= */ true, 1 << 20, compressor);
+    return new ChunkWriter(LEAF, 1 << 20, compressor);
   }
 
   private Chunk writeChunk(String... values) throws IOException {
@@ -76,7 +78,7 @@ class ChunkWriterTest {
 
   private List<String> readValues(Chunk chunk, int rowCount) throws IOException {
     var reader =
-        new ChunkReader(DataType.STRING, /* required= */ true, compressor.getDecompressor());
+        new ChunkReader(LEAF, compressor.getDecompressor());
     reader.wrap(chunk.info(), chunk.bytes().getArray(), 0);
     List<String> values = new ArrayList<>();
     for (int row = 0; row < rowCount; row++) {

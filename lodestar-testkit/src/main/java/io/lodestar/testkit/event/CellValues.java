@@ -36,6 +36,7 @@ public final class CellValues {
       case DATE -> LocalDate.parse(text);
       case TIMESTAMP -> Instant.parse(text);
       case UUID -> UUID.fromString(text);
+      case ARRAY, MAP, ROW -> throw new IllegalArgumentException(type + " is not a scalar type");
     };
   }
 

@@ -104,6 +104,7 @@ public final class DerivedColumns {
               type.scale());
       case STRING -> "é€a".repeat(random.nextInt(4)) + (bits % 2 == 0 ? "" : bits);
       case JSON -> "[" + bits + "]";
+      case ARRAY, MAP, ROW -> throw new IllegalArgumentException(type + " is not a scalar type");
       case BYTES -> BigInteger.valueOf(bits).toByteArray();
       case DATE -> LocalDate.ofEpochDay(bits % 700_000);
       case TIMESTAMP -> Timestamps.toInstant(bits >> 8);
