@@ -77,7 +77,9 @@ def _list_chunks(
     index = base64.b64decode(footer.metadata[b"lodestar.index"])
     offset = len(index) - 4 * footer.num_row_groups * footer.num_columns
     checksums = np.frombuffer(index, "<u4", offset=offset).reshape(-1, footer.num_columns)
-    selected = [entry for entry in enumerate(footer.schema.names) if entry[1] in columns]
+    # A nested column has a chunk for each of its leaves.
+    paths = (footer.schema.column(column).path for column in range(footer.num_columns))
+    selected = [entry for entry in enumerate(paths) if entry[1].partition(".")[0] in columns]
     for row_group in row_groups:
         group = footer.row_group(row_group)
         for column, name in selected:

@@ -69,9 +69,10 @@ def _read_file(
         column_type = schema.field(name).type
         if source is not None:
             arrays[name] = stored[source.name].cast(column_type)
+        elif name == "_base_offset":
+            arrays[name] = pa.repeat(pa.scalar(task.file.partition[1], column_type), len(stored))
         else:
-            value = task.file.partition[1] if name == "_base_offset" else None
-            arrays[name] = pa.repeat(pa.scalar(value, column_type), stored.num_rows)
+            arrays[name] = pa.nulls(len(stored), column_type)
     return pa.table(arrays)
 
 

@@ -87,9 +87,11 @@ class RowFilter:
         raise TypeError(f"unsupported expression in row_filter: {expression!r}")
 
     def _bind_column(self, name: str) -> pa.Field:
-        name = self._schema.find_field(name, self._case_sensitive).name
-        self.columns.add(name)
-        return self.storage_schema.field(name)
+        field = self._schema.find_field(name, self._case_sensitive)
+        if self.field_ids.get(field.name) != field.field_id:
+            raise ValueError(f"row_filter cannot test '{name}', which is inside a nested column")
+        self.columns.add(field.name)
+        return self.storage_schema.field(field.name)
 
 
 def create_storage_schema(schema: Schema) -> pa.Schema:
@@ -112,6 +114,10 @@ def _translate_predicate(predicate: ex.BooleanExpression, field: pa.Field) -> _T
             condition = ~_translate_predicate(~predicate, field)[0]
         case ex.IsNull():
             condition = pc.field(field.name).is_null()
+        case _ if pa.types.is_nested(field.type):
+            raise ValueError(
+                f"column '{field.name}' is nested and cannot be compared; test it with IS [NOT] NULL"
+            )
         case ex.IsNaN():
             condition = pc.field(field.name).is_nan()
         case ex.StartsWith():

@@ -5,6 +5,7 @@ Usage: python iceberg_query.py CATALOG_URI [ICEBERG_SPARK_RUNTIME_JAR]
 With the jar, a request is {"query"} for Spark. Without it, it is {"table", "columns", "filter"}
 for PyIceberg, which reads a view through lodestar_iceberg if "is_view" is set too.
 Python's dates end in the year 9999, so dates are epoch days and timestamps are epoch microseconds.
+A nested value is a list of its elements, its fields or its pairs of key and value.
 Every other value is a string, spelled as the lodestar command spells it.
 """
 
@@ -62,9 +63,19 @@ def format_value(value: object) -> str | None:
     return json.dumps(value) if isinstance(value, (bool, float)) else str(value)
 
 
+def convert_scalar(scalar: pyarrow.Scalar) -> object:
+    if not scalar.is_valid:
+        return None
+    if pyarrow.types.is_struct(scalar.type):
+        return [convert_scalar(scalar[index]) for index in range(len(scalar))]
+    if pyarrow.types.is_nested(scalar.type):
+        return [convert_scalar(element) for element in scalar.values]
+    return scalar.value if pyarrow.types.is_temporal(scalar.type) else format_value(scalar.as_py())
+
+
 def convert_column(column: pyarrow.ChunkedArray) -> list[object]:
-    if pyarrow.types.is_temporal(column.type):
-        return [scalar.value for scalar in column]
+    if pyarrow.types.is_temporal(column.type) or pyarrow.types.is_nested(column.type):
+        return [convert_scalar(scalar) for scalar in column]
     return [format_value(value) for value in column.to_pylist()]
 
 

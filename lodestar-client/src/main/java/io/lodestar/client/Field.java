@@ -1,14 +1,14 @@
 package io.lodestar.client;
 
-import java.util.Arrays;
-import java.util.Map;
-import java.util.List;
 import io.lodestar.core.row.Comparison.Operator;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -77,14 +77,18 @@ public class Field<T> {
     return ofNested(name, DataType.ofArray(element.column.type()), List.class);
   }
 
-  /** Returns a {@code MAP} with the types of {@code key} and {@code value}, whose names are not used. */
+  /**
+   * Returns a {@code MAP} with the types of {@code key} and {@code value}, whose names are not
+   * used.
+   */
   public static <K, V> Field<Map<K, V>> ofMap(String name, Field<K> key, Field<V> value) {
     return ofNested(name, DataType.ofMap(key.column.type(), value.column.type()), Map.class);
   }
 
   /** Returns a {@code ROW}, whose values are maps from the names of {@code fields}. */
   public static Field<Map<String, Object>> ofRow(String name, Field<?>... fields) {
-    return ofNested(name, DataType.ofRow(Arrays.stream(fields).map(Field::getColumn).toList()), Map.class);
+    return ofNested(
+        name, DataType.ofRow(Arrays.stream(fields).map(Field::getColumn).toList()), Map.class);
   }
 
   @SuppressWarnings("unchecked") // Row.getValue converts each part of a value to its field's class.

@@ -1,9 +1,9 @@
 package io.lodestar.client;
 
-import io.lodestar.core.row.NestedValues;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.json.JsonValues;
+import io.lodestar.core.row.NestedValues;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.Values;
@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Immutable column values by name: a whole row, a projection of one, or a key. */
@@ -180,9 +179,7 @@ public final class Row {
   public int hashCode() {
     int hash = 0;
     for (int i = 0; i < names.length; i++) {
-      hash +=
-          names[i].hashCode()
-              * NestedValues.computeHash(values[i]);
+      hash += names[i].hashCode() * NestedValues.computeHash(values[i]);
     }
     return hash;
   }

@@ -27,7 +27,9 @@ import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.jspecify.annotations.Nullable;
 
-/** Converts between the client's values of one column, or of a part of it, and Flink's. Thread-safe. */
+/**
+ * Converts between the client's values of one column, or of a part of it, and Flink's. Thread-safe.
+ */
 final class FlinkValues {
   private final Column column;
   private final LogicalType type;
@@ -44,7 +46,9 @@ final class FlinkValues {
     this.type = type;
     List<Column> childColumns = column.type().children();
     children = new FlinkValues[childColumns.size()];
-    Arrays.setAll(children, index -> new FlinkValues(childColumns.get(index), type.getChildren().get(index), index));
+    Arrays.setAll(
+        children,
+        index -> new FlinkValues(childColumns.get(index), type.getChildren().get(index), index));
     fieldGetter = RowData.createFieldGetter(type.copy(true), fieldIndex);
     elementGetter = ArrayData.createElementGetter(type.copy(true));
   }
@@ -62,7 +66,8 @@ final class FlinkValues {
       case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, BYTES -> value;
       case DECIMAL -> {
         var decimal = (DecimalType) type;
-        yield DecimalData.fromBigDecimal((BigDecimal) value, decimal.getPrecision(), decimal.getScale());
+        yield DecimalData.fromBigDecimal(
+            (BigDecimal) value, decimal.getPrecision(), decimal.getScale());
       }
       case STRING, JSON, UUID -> StringData.fromString(value.toString());
       case DATE -> Integer.valueOf((int) ((LocalDate) value).toEpochDay());
@@ -74,8 +79,11 @@ final class FlinkValues {
       }
       case MAP -> {
         Map<?, ?> source = (Map<?, ?>) value;
-        Map<@Nullable Object, @Nullable Object> entries = Maps.newLinkedHashMapWithExpectedSize(source.size());
-        source.forEach((key, entry) -> entries.put(children[0].toFlinkValue(key), children[1].toFlinkValue(entry)));
+        Map<@Nullable Object, @Nullable Object> entries =
+            Maps.newLinkedHashMapWithExpectedSize(source.size());
+        source.forEach(
+            (key, entry) ->
+                entries.put(children[0].toFlinkValue(key), children[1].toFlinkValue(entry)));
         yield new GenericMapData(entries);
       }
       case ROW -> {

@@ -1,31 +1,18 @@
 package io.lodestar.flink;
 
-import io.lodestar.core.schema.Column;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.math.IntMath;
 import io.lodestar.client.Row;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
-import io.lodestar.core.row.Timestamps;
-import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType.Kind;
 import io.lodestar.core.schema.Schema;
-import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.util.List;
-import java.util.UUID;
 import org.apache.flink.core.memory.MemorySegment;
 import org.apache.flink.core.memory.MemorySegmentFactory;
-import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.data.StringData;
 import org.apache.flink.table.data.TimestampData;
 import org.apache.flink.table.data.binary.BinaryStringData;
-import org.apache.flink.table.types.logical.DecimalType;
-import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,13 @@
 package io.lodestar.flink;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.flink.table.api.DataTypes;
 import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.LocalZonedTimestampType;
@@ -17,6 +16,7 @@ import org.apache.flink.table.types.logical.LogicalTypeRoot;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.table.types.logical.TimestampType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
+import org.jspecify.annotations.Nullable;
 
 /** Maps column types between Lodestar and Flink. */
 public final class TypeMapping {
@@ -41,9 +41,13 @@ public final class TypeMapping {
           case TIMESTAMP -> DataTypes.TIMESTAMP_LTZ(MICROSECOND_PRECISION);
           case ARRAY -> DataTypes.ARRAY(toFlinkType(children.get(0)));
           // As in Flink's own DDL, the key is declared without NOT NULL.
-          case MAP -> DataTypes.MAP(toFlinkType(children.get(0)).nullable(), toFlinkType(children.get(1)));
+          case MAP ->
+              DataTypes.MAP(toFlinkType(children.get(0)).nullable(), toFlinkType(children.get(1)));
           case ROW ->
-              DataTypes.ROW(children.stream().map(field -> DataTypes.FIELD(field.name(), toFlinkType(field))).toList());
+              DataTypes.ROW(
+                  children.stream()
+                      .map(field -> DataTypes.FIELD(field.name(), toFlinkType(field)))
+                      .toList());
         };
     return column.nullable() ? type : type.notNull();
   }
@@ -77,7 +81,8 @@ public final class TypeMapping {
             List<String> names = ((RowType) type).getFieldNames();
             yield DataType.ofRow(
                 IntStream.range(0, names.size())
-                    .mapToObj(index -> new Column(names.get(index), toChildType(name, type, index), true))
+                    .mapToObj(
+                        index -> new Column(names.get(index), toChildType(name, type, index), true))
                     .toList());
           }
           default ->
@@ -112,7 +117,8 @@ public final class TypeMapping {
             .allMatch(
                 index ->
                     children.get(index).name().equals(declaredChildren.get(index).name())
-                        && isCompatible(children.get(index).type(), declaredChildren.get(index).type()));
+                        && isCompatible(
+                            children.get(index).type(), declaredChildren.get(index).type()));
   }
 
   /** Checks that each field of a sink's row has a column of its type. */

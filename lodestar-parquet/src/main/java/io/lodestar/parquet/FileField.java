@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param children one for each of {@link DataType#children}
  */
-public record FileField(int id, String name, DataType type, boolean required, List<FileField> children) {
+public record FileField(
+    int id, String name, DataType type, boolean required, List<FileField> children) {
   /** Creates a field of a scalar type. */
   public FileField(int id, String name, DataType type, boolean required) {
     this(id, name, type, required, List.of());

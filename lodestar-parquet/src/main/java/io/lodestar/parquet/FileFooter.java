@@ -8,7 +8,6 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ChunkInfo;
-import io.lodestar.parquet.column.PhysicalTypes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

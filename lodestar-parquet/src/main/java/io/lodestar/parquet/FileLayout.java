@@ -1,20 +1,21 @@
 package io.lodestar.parquet;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.ObjIntConsumer;
-import io.lodestar.parquet.column.LeafColumn;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.column.LeafColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The columns of changelog and base files. Field ids follow from column indexes, so no schema
  * change alters them. A file also has the fields of unused indexes, which no reader presents.
  *
- * <p>A row group has one chunk for each leaf. A nested field has adjacent leaves, and its index is that of the first.
+ * <p>A row group has one chunk for each leaf. A nested field has adjacent leaves, and its index is
+ * that of the first.
  */
 public final class FileLayout {
   public static final FileField BUCKET = new FileField(1, "_bucket", DataType.INT, true);
@@ -184,7 +185,8 @@ public final class FileLayout {
     List<FileField> children = new ArrayList<>();
     int childId = firstChildId;
     for (Column child : type.children()) {
-      children.add(createField(childId, child.name(), child.type(), !child.nullable(), childId + 2));
+      children.add(
+          createField(childId, child.name(), child.type(), !child.nullable(), childId + 2));
       childId += 2 * (1 + child.type().countDescendants());
     }
     return new FileField(id, name, type, required, List.copyOf(children));

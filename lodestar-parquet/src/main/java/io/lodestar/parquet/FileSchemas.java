@@ -49,7 +49,8 @@ final class FileSchemas {
       definitionLevel++;
     }
     if (!field.type().isNested()) {
-      leaves.add(new LeafColumn(field.id(), path.build(), field.type(), repetitionLevel, definitionLevel));
+      leaves.add(
+          new LeafColumn(field.id(), path.build(), field.type(), repetitionLevel, definitionLevel));
     }
     for (FileField child : field.children()) {
       addLeaves(child, path.build(), repetitionLevel, definitionLevel, leaves);
@@ -59,7 +60,8 @@ final class FileSchemas {
   private static void addElements(FileField field, List<SchemaElement> elements) {
     DataType type = field.type();
     if (!type.isNested()) {
-      elements.add(PhysicalTypes.newSchemaElement(field.id(), field.name(), type, field.required()));
+      elements.add(
+          PhysicalTypes.newSchemaElement(field.id(), field.name(), type, field.required()));
       return;
     }
     SchemaElement group =

@@ -1,8 +1,8 @@
 package io.lodestar.parquet;
 
-import io.lodestar.parquet.column.LeafColumn;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.column.ChunkInfo;
+import io.lodestar.parquet.column.LeafColumn;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

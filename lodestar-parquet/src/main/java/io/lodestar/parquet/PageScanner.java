@@ -1,16 +1,16 @@
 package io.lodestar.parquet;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import io.lodestar.core.schema.DataType;
-import io.lodestar.parquet.column.NestedAssembler;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.RetentionLimit;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.column.ChunkInfo;
 import io.lodestar.parquet.column.ChunkReader;
 import io.lodestar.parquet.column.ColumnVector;
+import io.lodestar.parquet.column.NestedAssembler;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,6 +48,7 @@ final class PageScanner implements Closeable {
 
   /** The selected nested fields, by index. */
   private final Int2ObjectMap<NestedAssembler> assemblers = new Int2ObjectOpenHashMap<>();
+
   private @Nullable CompletableFuture<FileFooter> firstFooter;
   private @Nullable FileFooter footer;
   private @Nullable FileLayout layout;

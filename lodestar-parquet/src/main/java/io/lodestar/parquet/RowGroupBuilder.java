@@ -1,19 +1,19 @@
 package io.lodestar.parquet;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import io.lodestar.parquet.column.NestedSplitter;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.column.ChunkWriter;
 import io.lodestar.parquet.column.ColumnBuffer;
+import io.lodestar.parquet.column.NestedSplitter;
 import io.lodestar.parquet.column.PageCompressor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 
@@ -56,7 +56,8 @@ final class RowGroupBuilder implements AutoCloseable {
         (type, field) ->
             nestedFields.put(
                 field,
-                new NestedSplitter(type, Arrays.copyOfRange(chunks, field, field + type.countLeaves()))));
+                new NestedSplitter(
+                    type, Arrays.copyOfRange(chunks, field, field + type.countLeaves()))));
   }
 
   ColumnBuffer getBuffer(int field) {
@@ -93,7 +94,9 @@ final class RowGroupBuilder implements AutoCloseable {
     pageInputBytes += addedInputBytes;
     rowCount += addedRowCount;
     inputBytes += addedInputBytes;
-    if (pageRowCount == ColumnBuffer.MAX_ROW_COUNT || pageInputBytes >= MAX_PAGE_INPUT_BYTES || levelCount >= MAX_PAGE_LEVEL_COUNT) {
+    if (pageRowCount == ColumnBuffer.MAX_ROW_COUNT
+        || pageInputBytes >= MAX_PAGE_INPUT_BYTES
+        || levelCount >= MAX_PAGE_LEVEL_COUNT) {
       finishPage();
     }
   }

@@ -1,6 +1,5 @@
 package io.lodestar.parquet;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.ByteWriter;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,7 +41,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NestedFileTest {
-  private static final FileOpener OPENER = (location, length) -> new LocalFileSource(Path.of(location));
+  private static final FileOpener OPENER =
+      (location, length) -> new LocalFileSource(Path.of(location));
 
   @TempDir Path directory;
 
@@ -53,7 +54,9 @@ class NestedFileTest {
     var random = new SplittableRandom(seed);
     Schema schema = Schema.parse("id INT", "id");
     for (int column = 0; column < 4; column++) {
-      schema = schema.withColumn(new Column("c" + column, RandomRows.drawNestedType(random, column), true));
+      schema =
+          schema.withColumn(
+              new Column("c" + column, RandomRows.drawNestedType(random, column), true));
     }
     List<FileSlice> slices = new ArrayList<>();
     for (int changeCount : new int[] {1, 5000, 70, 2000}) {
@@ -71,8 +74,13 @@ class NestedFileTest {
     while (deepest.countDescendants() < Limits.MAX_NESTING_DEPTH) {
       deepest = DataType.ofArray(deepest);
     }
-    Schema schema = Schema.parse("id INT, flags ARRAY<BOOLEAN>, names ARRAY<STRING>, deep " + deepest, "id");
-    Object deepValue = Stream.<Object>iterate("x", List::of).skip(Limits.MAX_NESTING_DEPTH).findFirst().orElseThrow();
+    Schema schema =
+        Schema.parse("id INT, flags ARRAY<BOOLEAN>, names ARRAY<STRING>, deep " + deepest, "id");
+    Object deepValue =
+        Stream.<Object>iterate("x", List::of)
+            .skip(Limits.MAX_NESTING_DEPTH)
+            .findFirst()
+            .orElseThrow();
     Map<String, Object> values =
         Map.of(
             "flags", Collections.nCopies(Limits.MAX_NESTED_SCALAR_COUNT, null),
@@ -100,13 +108,15 @@ class NestedFileTest {
         Statement statement = connection.createStatement()) {
       ResultSet rows =
           statement.executeQuery(
-              "SELECT items::JSON, groups::JSON, address::JSON FROM read_parquet('%s')".formatted(copy.location()));
+              "SELECT items::JSON, groups::JSON, address::JSON FROM read_parquet('%s')"
+                  .formatted(copy.location()));
       for (ChangeBatch batch : batches) {
         ChangeReader change = new ChangeReader().wrap(batch);
         assertThat(change.next() && rows.next()).isTrue();
         change.readRow(row);
         for (int column = 1; column <= 3; column++) {
-          assertThat(String.valueOf(rows.getString(column))).isEqualTo(JsonValues.format(row.getObject(column)));
+          assertThat(String.valueOf(rows.getString(column)))
+              .isEqualTo(JsonValues.format(row.getObject(column)));
         }
       }
       assertThat(rows.next()).isFalse();
@@ -116,18 +126,26 @@ class NestedFileTest {
   @Test
   void fieldIdsAreDistinctAndSurviveSchemaChanges() {
     Schema schema = Schema.parse("a ARRAY<INT>, id INT, b MAP<INT, ROW<x INT, y INT>>", "id");
-    assertThat(listIds(FileLayout.getBaseFields(schema))).containsExactly(1, 2, 3, 100, 3000, 102, 104, 3002, 3004, 3006, 3008);
-    Schema altered = schema.withChanges(SchemaChange.parseList("_drop a, _rename b=c, a ARRAY<INT>"));
-    assertThat(listIds(FileLayout.getBaseFields(altered))).containsExactly(1, 2, 3, 102, 104, 3002, 3004, 3006, 3008, 110, 3010);
-    assertThat(listIds(FileLayout.getChangelogFields(altered))).doesNotHaveDuplicates().endsWith(FileLayout.getMaxFieldId(altered));
+    assertThat(listIds(FileLayout.getBaseFields(schema)))
+        .containsExactly(1, 2, 3, 100, 3000, 102, 104, 3002, 3004, 3006, 3008);
+    Schema altered =
+        schema.withChanges(SchemaChange.parseList("_drop a, _rename b=c, a ARRAY<INT>"));
+    assertThat(listIds(FileLayout.getBaseFields(altered)))
+        .containsExactly(1, 2, 3, 102, 104, 3002, 3004, 3006, 3008, 110, 3010);
+    assertThat(listIds(FileLayout.getChangelogFields(altered)))
+        .doesNotHaveDuplicates()
+        .endsWith(FileLayout.getMaxFieldId(altered));
   }
 
   private static List<Integer> listIds(List<FileField> fields) {
-    return fields.stream().flatMap(field -> Stream.concat(Stream.of(field.id()), listIds(field.children()).stream())).toList();
+    return fields.stream()
+        .flatMap(field -> Stream.concat(Stream.of(field.id()), listIds(field.children()).stream()))
+        .toList();
   }
 
   /** Every second change is an update. */
-  private FileSlice writeFile(Schema schema, int changeCount, Function<Column, Object> values) throws IOException {
+  private FileSlice writeFile(Schema schema, int changeCount, Function<Column, Object> values)
+      throws IOException {
     Path file = Files.createTempFile(directory, "changes", ".parquet");
     int startOffset = batches.size();
     try (OutputStream output = Files.newOutputStream(file)) {
@@ -135,14 +153,23 @@ class NestedFileTest {
       byte[] before = null;
       for (int offset = startOffset; offset < startOffset + changeCount; offset++) {
         var row = new RowBuilder(schema).set(0, offset);
-        IntStream.range(1, schema.getColumnCount()).forEach(column -> row.set(column, values.apply(schema.getColumn(column))));
+        IntStream.range(1, schema.getColumnCount())
+            .forEach(column -> row.set(column, values.apply(schema.getColumn(column))));
         var change = new ByteWriter();
-        ChangeWriter.writeChange(change, schema, before == null ? ChangeReader.NO_OFFSET : offset - 1, row.toKey(), before, row.toValue());
+        ChangeWriter.writeChange(
+            change,
+            schema,
+            before == null ? ChangeReader.NO_OFFSET : offset - 1,
+            row.toKey(),
+            before,
+            row.toValue());
         before = before == null ? row.toValue() : null;
-        batches.add(new ChangeBatch(0, offset, offset, 1, change.getArray(), 0, change.getLength()));
+        batches.add(
+            new ChangeBatch(0, offset, offset, 1, change.getArray(), 0, change.getLength()));
         writer.append(batches.get(offset));
       }
-      return new FileSlice(file.toString(), writer.finish().length(), 0, startOffset, batches.size());
+      return new FileSlice(
+          file.toString(), writer.finish().length(), 0, startOffset, batches.size());
     }
   }
 
@@ -157,7 +184,8 @@ class NestedFileTest {
 
   /** Reads row-wise and column-wise, and compares the bytes of both images' cells. */
   private void checkSlices(Schema schema, List<FileSlice> slices) throws IOException {
-    long changeCount = slices.stream().mapToLong(slice -> slice.endOffset() - slice.startOffset()).sum();
+    long changeCount =
+        slices.stream().mapToLong(slice -> slice.endOffset() - slice.startOffset()).sum();
     int readCount = 0;
     var after = new RowReader(schema);
     var before = new RowReader(schema);
@@ -197,7 +225,10 @@ class NestedFileTest {
   }
 
   private static void checkCells(long offset, RowReader actual, RowReader expected) {
-    assertThat(IntStream.of(actual.getSchema().getColumnIndexes()).filter(column -> !actual.hasSameCell(column, expected)).toArray())
+    assertThat(
+            IntStream.of(actual.getSchema().getColumnIndexes())
+                .filter(column -> !actual.hasSameCell(column, expected))
+                .toArray())
         .as("the columns that differ at offset %s", offset)
         .isEmpty();
   }

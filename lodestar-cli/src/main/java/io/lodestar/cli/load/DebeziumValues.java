@@ -1,22 +1,18 @@
 package io.lodestar.cli.load;
 
-import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.util.RawValue;
-import io.lodestar.core.json.JsonValues;
-import io.lodestar.core.row.Values;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.UUID;
-import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.lodestar.core.json.JsonValues;
+import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType.Kind;
 import java.math.BigDecimal;
@@ -26,9 +22,13 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts Debezium's encodings of decimals, dates and timestamps to the JSON of a column. */
 final class DebeziumValues {
@@ -38,7 +38,8 @@ final class DebeziumValues {
   private static final Set<String> PLACEHOLDER_TEXTS =
       Set.of(PLACEHOLDER, Base64.getEncoder().encodeToString(PLACEHOLDER.getBytes(UTF_8)));
 
-  private static final String PLACEHOLDER_UUID = UUID.nameUUIDFromBytes(PLACEHOLDER.getBytes(UTF_8)).toString();
+  private static final String PLACEHOLDER_UUID =
+      UUID.nameUUIDFromBytes(PLACEHOLDER.getBytes(UTF_8)).toString();
 
   private static final Map<String, ChronoUnit> TIME_UNITS =
       Map.of(
@@ -58,7 +59,10 @@ final class DebeziumValues {
   static boolean isUnavailable(JsonNode value) {
     if (value.isArray() && value.size() == PLACEHOLDER.length()) {
       return IntStream.range(0, value.size())
-          .allMatch(index -> value.get(index).isInt() && value.get(index).intValue() == PLACEHOLDER.charAt(index));
+          .allMatch(
+              index ->
+                  value.get(index).isInt()
+                      && value.get(index).intValue() == PLACEHOLDER.charAt(index));
     }
     if (value.isArray() && value.size() == 1) {
       return PLACEHOLDER_UUID.equals(value.get(0).textValue()) || isUnavailable(value.get(0));
@@ -116,7 +120,9 @@ final class DebeziumValues {
     if (kind == Kind.ARRAY && value.isArray()) {
       ArrayNode elements = JsonNodeFactory.instance.arrayNode();
       for (JsonNode element : value) {
-        elements.add(convertChild(column, children.getFirst(), elements.size(), element, field.path("items")));
+        elements.add(
+            convertChild(
+                column, children.getFirst(), elements.size(), element, field.path("items")));
       }
       return elements;
     }
@@ -126,17 +132,22 @@ final class DebeziumValues {
     ObjectNode entries = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) value);
     if (kind == Kind.MAP) {
       value.forEachEntry(
-          (key, entry) -> entries.set(key, convertChild(column, children.getLast(), key, entry, field.path("values"))));
+          (key, entry) ->
+              entries.set(
+                  key, convertChild(column, children.getLast(), key, entry, field.path("values"))));
       return entries;
     }
     for (Column child : children) {
       if (value.has(child.name())) {
         JsonNode childField =
-            field.path("fields").valueStream()
+            field
+                .path("fields")
+                .valueStream()
                 .filter(candidate -> candidate.path("field").asText().equals(child.name()))
                 .findFirst()
                 .orElse(MissingNode.getInstance());
-        entries.set(child.name(), convertChild(column, child, null, value.get(child.name()), childField));
+        entries.set(
+            child.name(), convertChild(column, child, null, value.get(child.name()), childField));
       }
     }
     return entries;

@@ -32,7 +32,8 @@ final class ParquetCopy {
    * Returns {@code file} itself if DuckDB can read it as it is.
    *
    * @param isImported selects columns by name
-   * @param isRaw selects the leaves of imported columns for which DuckDB must return the physical values
+   * @param isRaw selects the leaves of imported columns for which DuckDB must return the physical
+   *     values
    */
   static InputFile createIfNeeded(
       Path file,

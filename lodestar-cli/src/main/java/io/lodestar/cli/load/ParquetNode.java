@@ -24,17 +24,25 @@ record ParquetNode(SchemaElement element, List<String> path, List<ParquetNode> c
   }
 
   Stream<ParquetNode> streamLeaves() {
-    return children.isEmpty() ? Stream.of(this) : children.stream().flatMap(ParquetNode::streamLeaves);
+    return children.isEmpty()
+        ? Stream.of(this)
+        : children.stream().flatMap(ParquetNode::streamLeaves);
   }
 
-  /** Returns a function that applies the operator of each leaf to its scalars in a value from DuckDB. */
+  /**
+   * Returns a function that applies the operator of each leaf to its scalars in a value from
+   * DuckDB.
+   */
   UnaryOperator<Object> createMapper(Function<SchemaElement, UnaryOperator<Object>> operators) {
     UnaryOperator<Object> mapper = createItemMapper(operators);
-    return element.getRepetition_type() == FieldRepetitionType.REPEATED ? createListMapper(mapper) : mapper;
+    return element.getRepetition_type() == FieldRepetitionType.REPEATED
+        ? createListMapper(mapper)
+        : mapper;
   }
 
   /** Like {@link #createMapper}, for one value of an element that may be repeated. */
-  private UnaryOperator<Object> createItemMapper(Function<SchemaElement, UnaryOperator<Object>> operators) {
+  private UnaryOperator<Object> createItemMapper(
+      Function<SchemaElement, UnaryOperator<Object>> operators) {
     if (children.isEmpty()) {
       return operators.apply(element);
     }
@@ -43,15 +51,21 @@ record ParquetNode(SchemaElement element, List<String> path, List<ParquetNode> c
       // These are the format's rules for lists of older writers, which lack the middle level.
       String name = repeated.element.getName();
       boolean isElement =
-          repeated.children.size() != 1 || name.equals("array") || name.equals(element.getName() + "_tuple");
+          repeated.children.size() != 1
+              || name.equals("array")
+              || name.equals(element.getName() + "_tuple");
       return createListMapper(
-          isElement ? repeated.createItemMapper(operators) : repeated.children.getFirst().createMapper(operators));
+          isElement
+              ? repeated.createItemMapper(operators)
+              : repeated.children.getFirst().createMapper(operators));
     }
     boolean isMap = isMap() && repeated.children.size() == 2;
     List<UnaryOperator<Object>> mappers =
-        (isMap ? repeated.children : children).stream().map(child -> child.createMapper(operators)).toList();
+        (isMap ? repeated.children : children)
+            .stream().map(child -> child.createMapper(operators)).toList();
     return value -> {
-      checkStructure(value instanceof Map<?, ?> entries && (isMap || entries.size() == mappers.size()));
+      checkStructure(
+          value instanceof Map<?, ?> entries && (isMap || entries.size() == mappers.size()));
       Map<@Nullable Object, @Nullable Object> result = new LinkedHashMap<>();
       ((Map<?, ?>) value)
           .forEach(
@@ -59,7 +73,10 @@ record ParquetNode(SchemaElement element, List<String> path, List<ParquetNode> c
                   result.put(
                       isMap ? applyMapper(mappers.getFirst(), key) : key,
                       applyMapper(mappers.get(isMap ? 1 : result.size()), entry)));
-      checkArgument(result.size() == ((Map<?, ?>) value).size(), "column '%s' has a map with a key twice", path.getFirst());
+      checkArgument(
+          result.size() == ((Map<?, ?>) value).size(),
+          "column '%s' has a map with a key twice",
+          path.getFirst());
       return result;
     };
   }
@@ -72,7 +89,8 @@ record ParquetNode(SchemaElement element, List<String> path, List<ParquetNode> c
   }
 
   private void checkStructure(boolean isExpected) {
-    checkArgument(isExpected, "column '%s' has an unsupported nested structure", String.join(".", path));
+    checkArgument(
+        isExpected, "column '%s' has an unsupported nested structure", String.join(".", path));
   }
 
   private boolean isList() {
@@ -86,13 +104,15 @@ record ParquetNode(SchemaElement element, List<String> path, List<ParquetNode> c
         || (element.isSetLogicalType() && element.getLogicalType().isSetMAP());
   }
 
-  private static @Nullable Object applyMapper(UnaryOperator<Object> mapper, @Nullable Object value) {
+  private static @Nullable Object applyMapper(
+      UnaryOperator<Object> mapper, @Nullable Object value) {
     return value == null ? null : mapper.apply(value);
   }
 
   private static ParquetNode readNode(Iterator<SchemaElement> elements, List<String> parentPath) {
     SchemaElement element = elements.next();
-    List<String> path = ImmutableList.<String>builder().addAll(parentPath).add(element.getName()).build();
+    List<String> path =
+        ImmutableList.<String>builder().addAll(parentPath).add(element.getName()).build();
     List<ParquetNode> children = new ArrayList<>();
     while (children.size() < element.getNum_children()) {
       children.add(readNode(elements, path));

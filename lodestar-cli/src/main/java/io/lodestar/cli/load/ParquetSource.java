@@ -1,6 +1,5 @@
 package io.lodestar.cli.load;
 
-import java.util.regex.Pattern;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.cli.sql.EmbeddedDatabase.escapePath;
 import static java.util.Objects.requireNonNull;
@@ -32,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
@@ -56,6 +56,7 @@ final class ParquetSource implements FieldSource {
 
   /** The objects of a nested value take several times as much as its text. */
   private static final String NESTED_LENGTH = "4 * strlen(try(%s::VARCHAR))";
+
   private static final Map<Object, Long> INFINITE_COUNTS =
       Map.of(
           Timestamps.toInstant(Long.MAX_VALUE),
@@ -106,9 +107,9 @@ final class ParquetSource implements FieldSource {
       statement.setString(1, escapePath(file));
       for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
         String type = fields.getString(2);
-        String length = NESTED_TYPE.matcher(type).find() ? NESTED_LENGTH : LENGTH_EXPRESSIONS.get(type);
-        if (length != null
-            && matcher.findColumn(fields.getString(1)) != ColumnMatcher.NO_COLUMN) {
+        String length =
+            NESTED_TYPE.matcher(type).find() ? NESTED_LENGTH : LENGTH_EXPRESSIONS.get(type);
+        if (length != null && matcher.findColumn(fields.getString(1)) != ColumnMatcher.NO_COLUMN) {
           lengths.append(" + coalesce(" + length.formatted("c" + names.size()) + ", 0)");
         }
         names.add(fields.getString(1));
@@ -140,7 +141,10 @@ final class ParquetSource implements FieldSource {
     corrections =
         footer.listSubtrees().stream()
             .map(ParquetNode::fromElements)
-            .map(field -> field.createMapper(leaf -> createCorrection(leaf, calendar, hasRawTime.test(leaf))))
+            .map(
+                field ->
+                    field.createMapper(
+                        leaf -> createCorrection(leaf, calendar, hasRawTime.test(leaf))))
             .toList();
     readableFile =
         ParquetCopy.createIfNeeded(

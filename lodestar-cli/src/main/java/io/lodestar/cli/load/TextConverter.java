@@ -1,8 +1,8 @@
 package io.lodestar.cli.load;
 
-import io.lodestar.core.json.JsonValues;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
+import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;

@@ -25,7 +25,9 @@ final class NestedTransfer {
 
   private NestedTransfer() {}
 
-  /** Returns the SQL expression that converts the text of the column {@code name} to {@code type}. */
+  /**
+   * Returns the SQL expression that converts the text of the column {@code name} to {@code type}.
+   */
   static String formatExpression(String name, DataType type) {
     // The escapes of a BLOB are decoded only by a cast from VARCHAR.
     return "from_json_strict(\"%s\", '%s')::%s"
@@ -59,7 +61,8 @@ final class NestedTransfer {
     infiniteTimes.observeValue(value);
     return switch (column.type().kind()) {
       case ARRAY, MAP, ROW ->
-          NestedValues.mapChildren(column, value, (child, part) -> convertValue(child, part, infiniteTimes));
+          NestedValues.mapChildren(
+              column, value, (child, part) -> convertValue(child, part, infiniteTimes));
       // DuckDB parses a number as a double, and would round a float's shortest digits twice.
       case FLOAT -> ((Float) value).doubleValue();
       case BYTES -> BLOB_ESCAPES.formatHex((byte[]) value);
@@ -69,19 +72,27 @@ final class NestedTransfer {
       }
       case TIMESTAMP -> {
         Instant time = (Instant) value;
-        yield formatTime(column, time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
+        yield formatTime(
+            column, time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
       }
       default -> value;
     };
   }
 
-  /** {@code count} is the value's days or microseconds, and {@code infinity} is DuckDB's count for that. */
-  private static String formatTime(Column column, Object value, long count, long infinity, boolean isInRange) {
+  /**
+   * {@code count} is the value's days or microseconds, and {@code infinity} is DuckDB's count for
+   * that.
+   */
+  private static String formatTime(
+      Column column, Object value, long count, long infinity, boolean isInRange) {
     if (count == infinity || count == -infinity) {
       return count > 0 ? "infinity" : "-infinity";
     }
     checkArgument(
-        isInRange, "column '%s' has the value %s, which DuckDB cannot hold inside a nested value", column.name(), value);
+        isInRange,
+        "column '%s' has the value %s, which DuckDB cannot hold inside a nested value",
+        column.name(),
+        value);
     String text = value.toString();
     return text.startsWith("+") ? text.substring(1) : text;
   }

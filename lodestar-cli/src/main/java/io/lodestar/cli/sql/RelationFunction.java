@@ -1,11 +1,11 @@
 package io.lodestar.cli.sql;
 
-import io.lodestar.parquet.FileLayout;
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.FileField;
+import io.lodestar.parquet.FileLayout;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The DuckDB table function {@code f(table VARCHAR, time BIGINT, endTime BIGINT)}, which reads the
- * projected columns of a {@link Relation} on DuckDB's threads. The driver cannot pass UUIDs, bytes and nested values, so they are text until {@link #getSelectList} casts them.
+ * projected columns of a {@link Relation} on DuckDB's threads. The driver cannot pass UUIDs, bytes
+ * and nested values, so they are text until {@link #getSelectList} casts them.
  */
 final class RelationFunction
     implements DuckDBTableFunction<Relation, RelationFunction.Execution, RelationFunction.Worker> {
@@ -43,7 +44,10 @@ final class RelationFunction
   }
 
   /** {@code nestedColumns} has null for each of {@code fields} that is scalar. */
-  record Execution(int[] fields, @Nullable Column[] nestedColumns, Queue<Supplier<Relation.Cursor>> partitions) {}
+  record Execution(
+      int[] fields,
+      @Nullable Column[] nestedColumns,
+      Queue<Supplier<Relation.Cursor>> partitions) {}
 
   /** The partition that one of DuckDB's threads is reading. */
   static final class Worker implements DuckDBTableFunctionState {
@@ -90,7 +94,9 @@ final class RelationFunction
                 (switch (field.type().kind()) {
                       case UUID -> "\"%1$s\"::UUID AS \"%1$s\"";
                       case BYTES -> "from_base64(\"%1$s\") AS \"%1$s\"";
-                      case ARRAY, MAP, ROW -> NestedTransfer.formatExpression(field.name(), field.type()) + " AS \"%s\"";
+                      case ARRAY, MAP, ROW ->
+                          NestedTransfer.formatExpression(field.name(), field.type())
+                              + " AS \"%s\"";
                       default -> "\"%s\"";
                     })
                     .formatted(field.name()))
@@ -197,7 +203,8 @@ final class RelationFunction
       case DECIMAL -> DuckDBLogicalType.decimal(type.precision(), type.scale());
       case DATE -> DuckDBLogicalType.of(DuckDBColumnType.DATE);
       case TIMESTAMP -> DuckDBLogicalType.of(DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE);
-      case STRING, JSON, BYTES, UUID, ARRAY, MAP, ROW -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
+      case STRING, JSON, BYTES, UUID, ARRAY, MAP, ROW ->
+          DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
     };
   }
 

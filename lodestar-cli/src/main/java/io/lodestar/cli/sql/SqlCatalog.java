@@ -191,7 +191,8 @@ final class SqlCatalog {
   }
 
   private static boolean hasBytes(DataType type) {
-    return type.equals(DataType.BYTES) || type.children().stream().anyMatch(child -> hasBytes(child.type()));
+    return type.equals(DataType.BYTES)
+        || type.children().stream().anyMatch(child -> hasBytes(child.type()));
   }
 
   /** Returns the cause of a query's failure: a table's read, outdated metadata or the query. */

@@ -1,11 +1,12 @@
 package io.lodestar.core.json;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts column values to and from JSON. Decimals, dates, timestamps, UUIDs, NaN and the
- * infinities are strings, and bytes are base64. An {@code ARRAY} is an array. A {@code ROW} is an object, and so is a {@code MAP}, with the text forms of its keys.
+ * infinities are strings, and bytes are base64. An {@code ARRAY} is an array. A {@code ROW} is an
+ * object, and so is a {@code MAP}, with the text forms of its keys.
  */
 public final class JsonValues {
   /** Chosen columns of a row, which are written as an object without being decoded first. */

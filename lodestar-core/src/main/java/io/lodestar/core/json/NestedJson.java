@@ -1,6 +1,7 @@
 package io.lodestar.core.json;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.lodestar.core.row.Values;
@@ -29,7 +30,8 @@ final class NestedJson {
     return elements;
   }
 
-  static Map<Object, @Nullable Object> readMap(JsonParser parser, Column column) throws IOException {
+  static Map<Object, @Nullable Object> readMap(JsonParser parser, Column column)
+      throws IOException {
     Map<Object, @Nullable Object> entries = new LinkedHashMap<>();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       Object key = parseKey(column, name);
@@ -42,13 +44,15 @@ final class NestedJson {
     return entries;
   }
 
-  static Map<String, @Nullable Object> readRow(JsonParser parser, Column column) throws IOException {
+  static Map<String, @Nullable Object> readRow(JsonParser parser, Column column)
+      throws IOException {
     List<Column> fields = column.type().children();
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     int index = -1;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       index = findField(column, name, index + 1);
-      checkArgument(!values.containsKey(name), "column '%s' has the field '%s' twice", column.name(), name);
+      checkArgument(
+          !values.containsKey(name), "column '%s' has the field '%s' twice", column.name(), name);
       values.put(name, readValue(parser, column, fields.get(index), null));
     }
     return values;

@@ -1,8 +1,8 @@
 package io.lodestar.core.protocol;
 
-import io.lodestar.core.row.Cells;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import org.jspecify.annotations.Nullable;

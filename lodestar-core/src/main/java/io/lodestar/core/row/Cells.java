@@ -1,6 +1,5 @@
 package io.lodestar.core.row;
 
-import io.lodestar.core.schema.SchemaMismatchException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -8,6 +7,7 @@ import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.SchemaMismatchException;
 
 /**
  * Operations on encoded cells. A cell is one non-null value, as its {@link TypeCodec} writes it.

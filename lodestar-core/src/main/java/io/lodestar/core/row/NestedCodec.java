@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code ARRAY}, {@code MAP} and {@code ROW}, whose cells {@link NestedCursor} describes. {@link
- * NestedWriter} converts and encodes their values in one pass. They have no order, and their text is
- * JSON.
+ * NestedWriter} converts and encodes their values in one pass. They have no order, and their text
+ * is JSON.
  */
 final class NestedCodec extends TypeCodec {
   @Override
@@ -30,7 +30,8 @@ final class NestedCodec extends TypeCodec {
       }
       return Collections.unmodifiableList(elements);
     }
-    Map<Object, @Nullable Object> entries = Maps.newLinkedHashMapWithExpectedSize(cursor.getCount());
+    Map<Object, @Nullable Object> entries =
+        Maps.newLinkedHashMapWithExpectedSize(cursor.getCount());
     while (cursor.next()) {
       Object key =
           type.kind() == DataType.Kind.ROW
@@ -62,7 +63,9 @@ final class NestedCodec extends TypeCodec {
   }
 
   private static @Nullable Object readValue(NestedCursor cursor, byte[] array) {
-    return cursor.isNull() ? null : Cells.read(cursor.getValueType(), array, cursor.getValueOffset());
+    return cursor.isNull()
+        ? null
+        : Cells.read(cursor.getValueType(), array, cursor.getValueOffset());
   }
 
   private static IllegalArgumentException newScalarOnlyException(DataType type) {

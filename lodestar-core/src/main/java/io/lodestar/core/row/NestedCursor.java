@@ -81,7 +81,9 @@ public final class NestedCursor {
     return valueType;
   }
 
-  /** Returns the offset of the cell of the current element, map value or field, unless it is null. */
+  /**
+   * Returns the offset of the cell of the current element, map value or field, unless it is null.
+   */
   public int getValueOffset() {
     return valueOffset;
   }

@@ -42,7 +42,9 @@ final class NestedValidator {
     }
     byte[] array = input.getArray();
     int nullsOffset = input.skip(Bytes.getBitmapLength(count));
-    check(count % Byte.SIZE == 0 || (array[input.getPosition() - 1] & 0xff) >>> (count % Byte.SIZE) == 0);
+    check(
+        count % Byte.SIZE == 0
+            || (array[input.getPosition() - 1] & 0xff) >>> (count % Byte.SIZE) == 0);
     int lastKeyOffset = 0;
     for (int index = 0; index < count; index++) {
       if (key != null) {

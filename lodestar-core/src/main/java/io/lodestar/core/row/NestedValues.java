@@ -16,8 +16,9 @@ public final class NestedValues {
   private NestedValues() {}
 
   /**
-   * Returns a copy of {@code value} in which {@code mapper} has replaced each non-null element, key,
-   * map value and field. What lacks the type's structure is kept, for {@link Values#convert} to refuse.
+   * Returns a copy of {@code value} in which {@code mapper} has replaced each non-null element,
+   * key, map value and field. What lacks the type's structure is kept, for {@link Values#convert}
+   * to refuse.
    */
   public static Object mapChildren(
       Column column, Object value, BiFunction<Column, Object, @Nullable Object> mapper) {
@@ -33,7 +34,8 @@ public final class NestedValues {
     if (kind == DataType.Kind.ARRAY || !(value instanceof Map<?, ?> entries)) {
       return value;
     }
-    Map<@Nullable Object, @Nullable Object> result = Maps.newLinkedHashMapWithExpectedSize(entries.size());
+    Map<@Nullable Object, @Nullable Object> result =
+        Maps.newLinkedHashMapWithExpectedSize(entries.size());
     if (kind == DataType.Kind.ROW) {
       result.putAll(entries);
       for (Column field : children) {
@@ -69,7 +71,9 @@ public final class NestedValues {
   /** Returns the hash code that goes with {@link #areEqual}. */
   public static int computeHash(@Nullable Object value) {
     if (value instanceof List<?> elements) {
-      return elements.stream().mapToInt(NestedValues::computeHash).reduce(1, (hash, next) -> 31 * hash + next);
+      return elements.stream()
+          .mapToInt(NestedValues::computeHash)
+          .reduce(1, (hash, next) -> 31 * hash + next);
     }
     if (value instanceof Map<?, ?> entries) {
       return entries.entrySet().stream()

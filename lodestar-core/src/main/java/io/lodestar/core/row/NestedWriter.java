@@ -93,7 +93,8 @@ final class NestedWriter {
     }
     byte[] keys = keyCells.getArray();
     IntArrays.mergeSort(
-        order, (left, right) -> Cells.compare(keyType, keys, keyOffsets[left], keys, keyOffsets[right]));
+        order,
+        (left, right) -> Cells.compare(keyType, keys, keyOffsets[left], keys, keyOffsets[right]));
     for (int index = 0; index < order.length; index++) {
       int keyOffset = keyOffsets[order[index]];
       if (index > 0

@@ -1,10 +1,10 @@
 package io.lodestar.core.row;
 
-import io.lodestar.core.bytes.ByteWriter;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.common.math.DoubleMath;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.SchemaMismatchException;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts Java objects and text to column values. The classes of the types are Boolean, Integer,
- * Long, Float, Double, BigDecimal, String, byte[], LocalDate, Instant and UUID. An {@code ARRAY} is a List, a {@code MAP} is a Map, and a {@code ROW} is a Map from field names.
+ * Long, Float, Double, BigDecimal, String, byte[], LocalDate, Instant and UUID. An {@code ARRAY} is
+ * a List, a {@code MAP} is a Map, and a {@code ROW} is a Map from field names.
  */
 public final class Values {
   private static final int MAX_QUOTED_LENGTH = 80;
@@ -142,7 +143,9 @@ public final class Values {
         "column '" + parent.name() + step + message.substring(prefix.length()), failure.getCause());
   }
 
-  /** Returns the exception for a {@code key} that occurs twice in a value of the map {@code column}. */
+  /**
+   * Returns the exception for a {@code key} that occurs twice in a value of the map {@code column}.
+   */
   public static IllegalArgumentException newDuplicateKeyException(Column column, Object key) {
     return new IllegalArgumentException(
         "column '%s' has the key '%s' twice"
@@ -150,7 +153,8 @@ public final class Values {
   }
 
   /** Returns the exception for a {@code name} that is no field of the row {@code column}. */
-  public static IllegalArgumentException newUnknownFieldException(Column column, @Nullable Object name) {
+  public static IllegalArgumentException newUnknownFieldException(
+      Column column, @Nullable Object name) {
     return new SchemaMismatchException(
         "column '%s' has no field '%s'; its fields are %s"
             .formatted(

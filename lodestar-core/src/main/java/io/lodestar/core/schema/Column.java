@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 public record Column(String name, DataType type, boolean nullable) {
   private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z][A-Za-z0-9_]*");
   private static final Pattern DEFINITION_SYNTAX =
-      Pattern.compile("(\\S+)\\s+(.+?)(\\s+NOT\\s+NULL|\\s+NULL)?", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
-
+      Pattern.compile(
+          "(\\S+)\\s+(.+?)(\\s+NOT\\s+NULL|\\s+NULL)?", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
   public Column {
     checkName("column", name);

@@ -1,10 +1,10 @@
 package io.lodestar.core.schema;
 
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
  * The type of a column. Only {@code DECIMAL} has a precision and a scale.
  *
  * @param children the {@code element} of an {@code ARRAY}, the {@code key} and {@code value} of a
- *     {@code MAP}, or the fields of a {@code ROW}; empty for a scalar type. All but a key are nullable.
+ *     {@code MAP}, or the fields of a {@code ROW}; empty for a scalar type. All but a key are
+ *     nullable.
  */
 public record DataType(Kind kind, int precision, int scale, List<Column> children) {
   /** The type without its parameters. */
@@ -100,7 +101,10 @@ public record DataType(Kind kind, int precision, int scale, List<Column> childre
     return new DataType(Kind.DECIMAL, precision, scale);
   }
 
-  /** Parses a type name in any letter case, such as {@code bigint}, {@code DECIMAL(10,2)} or {@code ARRAY<ROW<sku STRING, quantity INT>>}. */
+  /**
+   * Parses a type name in any letter case, such as {@code bigint}, {@code DECIMAL(10,2)} or {@code
+   * ARRAY<ROW<sku STRING, quantity INT>>}.
+   */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static DataType parse(String text) {
     if (text.indexOf('<') >= 0) {
@@ -121,7 +125,8 @@ public record DataType(Kind kind, int precision, int scale, List<Column> childre
     throw new IllegalArgumentException(
         "unknown type '"
             + text.trim()
-            + "'; expected BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP, UUID, JSON, " + NestedTypes.SYNTAX);
+            + "'; expected BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP, UUID, JSON, "
+            + NestedTypes.SYNTAX);
   }
 
   /** Returns the length of an encoded cell in bytes, or {@link #VARIABLE_WIDTH}. */

@@ -60,7 +60,8 @@ final class NestedTypes {
     checkBrackets(text);
     int start = text.indexOf('<');
     String name = text.substring(0, start).trim().toUpperCase(Locale.ROOT);
-    List<String> arguments = Column.splitList(text.substring(start + 1, text.length() - 1)).toList();
+    List<String> arguments =
+        Column.splitList(text.substring(start + 1, text.length() - 1)).toList();
     if (name.equals("ARRAY") && arguments.size() == 1) {
       return DataType.ofArray(parseArgument(arguments.get(0)));
     } else if (name.equals("MAP") && arguments.size() == 2) {
@@ -125,6 +126,9 @@ final class NestedTypes {
 
   private static IllegalArgumentException newSyntaxException(String text) {
     return new IllegalArgumentException(
-        "invalid type '" + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...") + "'; expected " + SYNTAX);
+        "invalid type '"
+            + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...")
+            + "'; expected "
+            + SYNTAX);
   }
 }

@@ -15,7 +15,6 @@ import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaChange;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,7 +33,8 @@ class NestedTypesTest {
   @Test
   void parsesAnyCaseAndWhitespaceAndKeepsFieldNames() {
     List<Column> columns =
-        Column.parseList("a array < row<Sku string,\n price decimal(4, 2)> > not null, b map<int,json>");
+        Column.parseList(
+            "a array < row<Sku string,\n price decimal(4, 2)> > not null, b map<int,json>");
     assertThat(Column.formatList(columns))
         .isEqualTo("a ARRAY<ROW<Sku STRING, price DECIMAL(4,2)>> NOT NULL, b MAP<INT, JSON>");
     List<SchemaChange> changes = SCHEMA.listChanges(0);
@@ -62,27 +62,39 @@ class NestedTypesTest {
           ROW<INT>               | expected NAME TYPE
           """)
   void refusesInvalidType(String text, String message) {
-    assertThatIllegalArgumentException().isThrownBy(() -> DataType.parse(text)).withMessageContaining(message);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DataType.parse(text))
+        .withMessageContaining(message);
   }
 
   @Test
   void limitsDepthAndFieldCount() {
     DataType deepest = DataType.parse(nestArrays(Limits.MAX_NESTING_DEPTH));
-    assertThatIllegalArgumentException().isThrownBy(() -> DataType.ofArray(deepest)).withMessageContaining("more than 16 deep");
-    assertThatIllegalArgumentException().isThrownBy(() -> DataType.parse(nestArrays(100_000))).withMessageContaining("more than 16 deep");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DataType.ofArray(deepest))
+        .withMessageContaining("more than 16 deep");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DataType.parse(nestArrays(100_000)))
+        .withMessageContaining("more than 16 deep");
 
     Schema full =
         Schema.parse("id INT", "id")
             .withColumn(new Column("wide", createWideRow(Limits.MAX_NESTED_FIELD_COUNT), true))
             .withChanges(List.of(new SchemaChange.DropColumn("wide")));
-    assertThatIllegalArgumentException().isThrownBy(() -> full.withColumn(Column.parse("tags ARRAY<INT>"))).withMessageContaining("1001 nested fields");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> full.withColumn(Column.parse("tags ARRAY<INT>")))
+        .withMessageContaining("1001 nested fields");
   }
 
   @Test
   void refusesKeysAndComparisons() {
-    assertThatIllegalArgumentException().isThrownBy(() -> Schema.parse("id ARRAY<INT>", "id")).withMessageContaining("key column 'id' cannot have the nested type");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Schema.parse("id ARRAY<INT>", "id"))
+        .withMessageContaining("key column 'id' cannot have the nested type");
     for (String filter : List.of("items = '[]'", "counts IN ('{}')", "counts > 1")) {
-      assertThatIllegalArgumentException().isThrownBy(() -> ComparisonParser.parseFilter(SCHEMA, filter)).withMessageContaining("cannot be compared");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> ComparisonParser.parseFilter(SCHEMA, filter))
+          .withMessageContaining("cannot be compared");
     }
     assertThat(ComparisonParser.parse(SCHEMA, "items IS NULL AND counts IS NOT NULL")).hasSize(2);
   }
@@ -105,17 +117,27 @@ class NestedTypesTest {
           "add": {"counts": {}}                      | cannot be incremented
           """)
   void namesThePathOfInvalidJson(String assignment, String message) {
-    byte[] json = ("{\"op\": \"update\", \"key\": {\"id\": 1}, " + assignment + "}").getBytes(StandardCharsets.UTF_8);
-    assertThatIllegalArgumentException().isThrownBy(() -> new JsonRequestParser(SCHEMA).parseOperation(json, 0, json.length)).withMessageContaining(message);
+    byte[] json =
+        ("{\"op\": \"update\", \"key\": {\"id\": 1}, " + assignment + "}")
+            .getBytes(StandardCharsets.UTF_8);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new JsonRequestParser(SCHEMA).parseOperation(json, 0, json.length))
+        .withMessageContaining(message);
   }
 
   @Test
   void refusedValueLeavesBuilderUnchanged() {
     var row = new RowBuilder(SCHEMA).set("counts", Map.of(1, 2));
     byte[] value = row.toValue();
-    assertThatIllegalArgumentException().isThrownBy(() -> row.set("counts", Map.of(1, 2, 1L, 3))).withMessage("column 'counts' has the key '1' twice");
-    assertThatIllegalArgumentException().isThrownBy(() -> row.set("counts", Collections.singletonMap(null, 3))).withMessage("column 'counts' has a null key");
-    assertThatIllegalArgumentException().isThrownBy(() -> row.set("items", List.of(Map.of("SKU", "milk")))).withMessageContaining("column 'items[0]' has no field 'SKU'");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> row.set("counts", Map.of(1, 2, 1L, 3)))
+        .withMessage("column 'counts' has the key '1' twice");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> row.set("counts", Collections.singletonMap(null, 3)))
+        .withMessage("column 'counts' has a null key");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> row.set("items", List.of(Map.of("SKU", "milk"))))
+        .withMessageContaining("column 'items[0]' has no field 'SKU'");
     assertThat(row.toValue()).isEqualTo(value);
   }
 
@@ -131,7 +153,8 @@ class NestedTypesTest {
           """)
   void encodesCanonically(String type, String json, String hex) {
     var column = Column.parse("c " + type);
-    assertThat(HexFormat.of().formatHex(encodeCell(column, JsonValues.parse(column, json)))).isEqualTo(hex);
+    assertThat(HexFormat.of().formatHex(encodeCell(column, JsonValues.parse(column, json))))
+        .isEqualTo(hex);
   }
 
   @Test
@@ -146,7 +169,8 @@ class NestedTypesTest {
       Object decoded = Cells.read(column.type(), cell, 0);
       assertThat(NestedValues.areEqual(decoded, value)).as("%s", column).isTrue();
       assertThat(NestedValues.computeHash(decoded)).isEqualTo(NestedValues.computeHash(value));
-      assertThat(encodeCell(column, JsonValues.parse(column, JsonValues.format(decoded)))).isEqualTo(cell);
+      assertThat(encodeCell(column, JsonValues.parse(column, JsonValues.format(decoded))))
+          .isEqualTo(cell);
     }
   }
 
@@ -176,7 +200,8 @@ class NestedTypesTest {
     int maxCount = Limits.MAX_NESTED_SCALAR_COUNT / 512;
     assertThat(isValid(column, encodeCell(column, Collections.nCopies(maxCount, null)))).isTrue();
     List<Object> tooMany = Collections.nCopies(maxCount + 1, null);
-    assertThatThrownBy(() -> encodeCell(column, tooMany)).hasMessageContaining("more than 1048576 scalars and nulls");
+    assertThatThrownBy(() -> encodeCell(column, tooMany))
+        .hasMessageContaining("more than 1048576 scalars and nulls");
     assertThat(isValid(column, encodeCell(Column.parse("c ARRAY<INT>"), tooMany))).isFalse();
   }
 
@@ -185,7 +210,10 @@ class NestedTypesTest {
   }
 
   private static DataType createWideRow(int fieldCount) {
-    return DataType.ofRow(IntStream.range(0, fieldCount).mapToObj(index -> Column.parse("f" + index + " INT")).toList());
+    return DataType.ofRow(
+        IntStream.range(0, fieldCount)
+            .mapToObj(index -> Column.parse("f" + index + " INT"))
+            .toList());
   }
 
   private static byte[] encodeCell(Column column, Object value) {

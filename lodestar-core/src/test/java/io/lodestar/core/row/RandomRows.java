@@ -1,8 +1,5 @@
 package io.lodestar.core.row;
 
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
@@ -11,8 +8,11 @@ import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -89,7 +89,8 @@ public final class RandomRows {
       case MAP -> {
         Map<Object, Object> entries = new LinkedHashMap<>();
         for (int remaining = drawCount(type, random); remaining > 0; remaining--) {
-          entries.put(drawValue(type.children().get(0), random), drawValue(type.children().get(1), random));
+          entries.put(
+              drawValue(type.children().get(0), random), drawValue(type.children().get(1), random));
         }
         yield entries;
       }

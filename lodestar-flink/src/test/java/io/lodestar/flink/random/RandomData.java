@@ -92,7 +92,8 @@ final class RandomData {
                   "2026-11-01T09:00:00.000001Z",
                   "2026-11-01T09:00:00.001Z");
           case JSON -> List.of("null", "{}");
-          case ARRAY, MAP, ROW -> throw new IllegalArgumentException(type + " is not a scalar type");
+          case ARRAY, MAP, ROW ->
+              throw new IllegalArgumentException(type + " is not a scalar type");
           case UUID ->
               List.of(
                   "00000000-0000-0000-0000-000000000000",

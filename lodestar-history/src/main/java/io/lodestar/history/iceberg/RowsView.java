@@ -1,6 +1,5 @@
 package io.lodestar.history.iceberg;
 
-import io.lodestar.parquet.FileLayout;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -16,6 +15,7 @@ import io.lodestar.history.metadata.BaseSummary;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.parquet.FileLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

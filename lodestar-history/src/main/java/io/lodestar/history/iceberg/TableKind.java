@@ -117,7 +117,8 @@ public enum TableKind {
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withZone();
       case UUID -> Types.UUIDType.get();
-      case ARRAY -> Types.ListType.ofOptional(children.getFirst().id(), convertType(children.getFirst()));
+      case ARRAY ->
+          Types.ListType.ofOptional(children.getFirst().id(), convertType(children.getFirst()));
       case MAP ->
           Types.MapType.ofOptional(
               children.getFirst().id(),

@@ -62,7 +62,7 @@ public final class CsvFormat {
   private static String formatField(Object value) {
     return switch (value) {
       case null -> "";
-      case String _, ByteString _ ->
+      case String _, ByteString _, List<?> _, Map<?, ?> _ ->
           '"' + TextFormat.formatValue(value).replace("\"", "\"\"") + '"';
       default -> TextFormat.formatValue(value);
     };

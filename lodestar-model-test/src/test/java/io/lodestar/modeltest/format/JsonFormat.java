@@ -6,12 +6,13 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.lodestar.modeltest.model.ModelChange;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelRows;
+import io.lodestar.modeltest.model.ModelValues;
 import io.lodestar.modeltest.model.Operation;
 import io.lodestar.modeltest.model.Outcome;
+import io.lodestar.modeltest.model.ValueKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -63,6 +64,9 @@ public final class JsonFormat {
   public static Object parseValue(ModelColumn column, JsonNode json) {
     if (json.isNull()) {
       return null;
+    }
+    if (column.kind().isNested()) {
+      return parseNested(column, json);
     }
     Object value = TextFormat.parseValue(column, json.asText());
     checkState(
@@ -133,10 +137,31 @@ public final class JsonFormat {
     return fields;
   }
 
+  private static Object parseNested(ModelColumn column, JsonNode json) {
+    checkState(
+        column.kind() == ValueKind.ARRAY ? json.isArray() : json.isObject(),
+        "value %s of column %s has the wrong JSON type",
+        json,
+        column);
+    List<ModelColumn> children = column.children();
+    return switch (column.kind()) {
+      case ARRAY ->
+          json.valueStream().map(element -> parseValue(children.getFirst(), element)).toList();
+      case MAP ->
+          ModelValues.buildMap(
+              json.properties(),
+              entry -> TextFormat.parseValue(children.getFirst(), entry.getKey()),
+              entry -> parseValue(children.getLast(), entry.getValue()));
+      default -> parseRow(json, children);
+    };
+  }
+
   private static Object toJsonValue(Object value) {
     return switch (value) {
       case null -> null;
-      case Map<?, ?> fields -> Maps.transformValues(fields, JsonFormat::toJsonValue);
+      case Map<?, ?> fields ->
+          ModelValues.buildMap(
+              fields.keySet(), TextFormat::formatValue, key -> toJsonValue(fields.get(key)));
       case List<?> elements -> Lists.transform(elements, JsonFormat::toJsonValue);
       case Boolean _, Integer _, Long _ -> value;
       case Float number when Float.isFinite(number) -> value;

@@ -6,6 +6,7 @@ import io.lodestar.modeltest.model.ByteString;
 import io.lodestar.modeltest.model.CellCodec;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelValues;
+import io.lodestar.modeltest.model.ValueKind;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ public final class ParquetFormat {
     MessageType schema =
         MessageTypeParser.parseMessageType(
             columns.stream()
-                .map(column -> "optional " + formatField(column, adjustedToUtc) + ";")
+                .map(column -> formatField("optional", column, adjustedToUtc))
                 .collect(joining(" ", "message rows { ", " }")));
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(file))
@@ -49,7 +50,20 @@ public final class ParquetFormat {
     }
   }
 
-  private static String formatField(ModelColumn column, boolean adjustedToUtc) {
+  private static String formatField(String repetition, ModelColumn column, boolean adjustedToUtc) {
+    return repetition
+        + " "
+        + formatType(column, adjustedToUtc)
+        + (column.kind().isNested() ? "" : ";");
+  }
+
+  private static String formatType(ModelColumn column, boolean adjustedToUtc) {
+    String children =
+        column.children().stream()
+            .map(
+                child ->
+                    formatField(child.nullable() ? "optional" : "required", child, adjustedToUtc))
+            .collect(joining(" ", " { ", " }"));
     String name = column.name();
     return switch (column.kind()) {
       case BOOLEAN -> "boolean " + name;
@@ -64,6 +78,9 @@ public final class ParquetFormat {
       case DATE -> "int32 " + name + " (DATE)";
       case TIMESTAMP -> "int64 " + name + " (TIMESTAMP(MICROS," + adjustedToUtc + "))";
       case UUID -> "fixed_len_byte_array(16) " + name + " (UUID)";
+      case ARRAY -> "group " + name + " (LIST) { repeated group list" + children + " }";
+      case MAP -> "group " + name + " (MAP) { repeated group key_value" + children + " }";
+      case ROW -> "group " + name + children;
     };
   }
 
@@ -71,6 +88,24 @@ public final class ParquetFormat {
     String name = column.name();
     switch (value) {
       case null -> {}
+      case List<?> elements -> {
+        Group list = group.addGroup(name);
+        elements.forEach(
+            element -> addValue(list.addGroup(0), column.children().getFirst(), element));
+      }
+      case Map<?, ?> fields when column.kind() == ValueKind.ROW -> {
+        Group row = group.addGroup(name);
+        column.children().forEach(field -> addValue(row, field, fields.get(field.name())));
+      }
+      case Map<?, ?> entries -> {
+        Group map = group.addGroup(name);
+        entries.forEach(
+            (key, entry) -> {
+              Group pair = map.addGroup(0);
+              addValue(pair, column.children().getFirst(), key);
+              addValue(pair, column.children().getLast(), entry);
+            });
+      }
       case Boolean flag -> group.add(name, flag);
       case Integer number -> group.add(name, number);
       case Long number -> group.add(name, number);

@@ -27,6 +27,7 @@ public final class TextFormat {
     return switch (value) {
       case ByteString bytes -> Base64.getEncoder().encodeToString(bytes.toArray());
       case BigDecimal decimal -> decimal.toPlainString();
+      case List<?> _, Map<?, ?> _ -> JsonFormat.formatJson(value);
       default -> value.toString();
     };
   }
@@ -44,6 +45,7 @@ public final class TextFormat {
       case DATE -> LocalDate.parse(text);
       case TIMESTAMP -> Instant.parse(text);
       case UUID -> UUID.fromString(text);
+      case ARRAY, MAP, ROW -> JsonFormat.parseValue(column, JsonFormat.parseJson(text));
     };
   }
 

@@ -103,6 +103,7 @@ public final class OperationGenerator {
                 ? ValueGenerator.drawSmallValue(random, column)
                 : ValueGenerator.drawValue(random, column));
       } else if (type == Operation.Type.UPDATE
+          && !column.kind().isNested()
           && drawChance(random, 0.2)
           && assigned.remove(column)) {
         (random.nextBoolean() ? maxima : minima)

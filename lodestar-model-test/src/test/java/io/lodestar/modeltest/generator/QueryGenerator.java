@@ -88,14 +88,14 @@ public final class QueryGenerator {
   }
 
   /**
-   * Returns any column but the bitmap, whose length is unspecified. The first three are preferred,
-   * because in history files they have statistics.
+   * Returns any scalar column but the bitmap, whose length is unspecified. The first three are
+   * preferred, because in history files they have statistics.
    */
   public static ModelColumn drawComparableColumn(Random random, Relation relation) {
     return pickOne(
         random,
         relation.columns().stream()
-            .filter(column -> !column.equals(Relation.CHANGED))
+            .filter(column -> !column.equals(Relation.CHANGED) && !column.kind().isNested())
             .limit(drawChance(random, 0.3) ? 3 : Long.MAX_VALUE)
             .toList());
   }
@@ -131,6 +131,14 @@ public final class QueryGenerator {
   }
 
   private static FilterTerm drawTerm(Random random, Relation relation) {
+    List<ModelColumn> nestedColumns =
+        relation.columns().stream().filter(column -> column.kind().isNested()).toList();
+    if (!nestedColumns.isEmpty() && drawChance(random, 0.15)) {
+      return new FilterTerm(
+          pickOne(random, nestedColumns),
+          random.nextBoolean() ? FilterTerm.Operator.IS_NULL : FilterTerm.Operator.IS_NOT_NULL,
+          null);
+    }
     ModelColumn column = drawComparableColumn(random, relation);
     FilterTerm.Operator operator = pickOne(random, List.of(FilterTerm.Operator.values()));
     if (operator == FilterTerm.Operator.IS_NULL || operator == FilterTerm.Operator.IS_NOT_NULL) {

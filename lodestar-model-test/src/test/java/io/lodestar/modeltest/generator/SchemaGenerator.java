@@ -8,13 +8,30 @@ import io.lodestar.modeltest.model.ModelSchema;
 import io.lodestar.modeltest.model.ValueKind;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Draws schemas and added columns. */
 public final class SchemaGenerator {
   /** The precisions at which an encoding changes. */
   private static final List<Integer> BOUNDARY_PRECISIONS = List.of(1, 4, 5, 9, 10, 18, 19, 38);
+
+  private static final int MAX_DEPTH = 3;
+
+  private static final Set<ValueKind> MAP_KEY_KINDS =
+      EnumSet.of(
+          ValueKind.BOOLEAN,
+          ValueKind.INT,
+          ValueKind.BIGINT,
+          ValueKind.DECIMAL,
+          ValueKind.STRING,
+          ValueKind.DATE,
+          ValueKind.TIMESTAMP,
+          ValueKind.UUID);
 
   private SchemaGenerator() {}
 
@@ -23,7 +40,7 @@ public final class SchemaGenerator {
     List<ModelColumn> columns = new ArrayList<>();
     while (columns.size() < keyLength) {
       ModelColumn column = drawColumn(random, columns, false);
-      if (column.kind() != ValueKind.JSON) {
+      if (column.kind() != ValueKind.JSON && !column.kind().isNested()) {
         columns.add(column);
       }
     }
@@ -55,8 +72,47 @@ public final class SchemaGenerator {
 
   public static ModelColumn drawColumn(
       Random random, List<ModelColumn> existingColumns, boolean nullable) {
-    String name = NameGenerator.drawColumnName(random, existingColumns);
-    ValueKind kind = pickOne(random, List.of(ValueKind.values()));
+    return drawPart(
+        random,
+        NameGenerator.drawColumnName(random, existingColumns),
+        nullable,
+        MAX_DEPTH,
+        kind -> true);
+  }
+
+  private static List<ModelColumn> drawChildren(Random random, ValueKind kind, int maxDepth) {
+    List<ModelColumn> children = new ArrayList<>();
+    if (kind == ValueKind.MAP) {
+      children.add(drawPart(random, "key", false, 0, MAP_KEY_KINDS::contains));
+    }
+    for (int remaining = kind == ValueKind.ROW ? pickOne(random, List.of(1, 2, 2, 3, 9)) : 1;
+        remaining > 0;
+        remaining--) {
+      String name =
+          switch (kind) {
+            case ARRAY -> "element";
+            case MAP -> "value";
+            default -> NameGenerator.drawColumnName(random, children);
+          };
+      boolean prefersNested = maxDepth > 0 && random.nextInt(5) == 0;
+      children.add(
+          drawPart(random, name, true, maxDepth, child -> child.isNested() || !prefersNested));
+    }
+    return children;
+  }
+
+  private static ModelColumn drawPart(
+      Random random, String name, boolean nullable, int maxDepth, Predicate<ValueKind> isAllowed) {
+    ValueKind kind =
+        pickOne(
+            random,
+            Stream.of(ValueKind.values())
+                .filter(isAllowed)
+                .filter(other -> maxDepth > 0 || !other.isNested())
+                .toList());
+    if (kind.isNested()) {
+      return new ModelColumn(name, kind, 0, 0, nullable, drawChildren(random, kind, maxDepth - 1));
+    }
     if (kind != ValueKind.DECIMAL) {
       return new ModelColumn(name, kind, 0, 0, nullable);
     }

@@ -4,7 +4,9 @@ import static io.lodestar.modeltest.generator.RandomChoices.pickOne;
 
 import io.lodestar.modeltest.model.ByteString;
 import io.lodestar.modeltest.model.ModelColumn;
+import io.lodestar.modeltest.model.ModelRows;
 import io.lodestar.modeltest.model.ModelValues;
+import io.lodestar.modeltest.model.ValueKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -12,6 +14,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Draws non-null values: small ones, boundary cases, and any of the type's range. */
 public final class ValueGenerator {
@@ -120,6 +123,8 @@ public final class ValueGenerator {
           "1985-12-31T18:30:00Z",
           "2011-12-30T10:00:00Z");
 
+  private static final Instant MIN_NESTED_TIMESTAMP = Instant.parse("-290308-12-22T00:00:00Z");
+
   private ValueGenerator() {}
 
   public static Object drawValue(Random random, ModelColumn column) {
@@ -130,14 +135,49 @@ public final class ValueGenerator {
     };
   }
 
-  /** Returns up to 48 KiB for a string or bytes, and any value for another type. */
+  /**
+   * Returns up to 48 KiB for a string or bytes, hundreds of items for an array or a map, and any
+   * value for another type.
+   */
   static Object drawLargeValue(Random random, ModelColumn column) {
     int length = pickOne(random, List.of(16_383, 16_384, random.nextInt(48 << 10)));
     return switch (column.kind()) {
       case STRING -> drawBytes(random, length).hex().substring(length);
       case BYTES -> drawBytes(random, length);
+      case ARRAY, MAP -> drawNestedValue(random, column, length / 100);
       default -> drawValue(random, column);
     };
+  }
+
+  /** An array or a map gets up to {@code itemCount} items, and those inside it get few. */
+  private static Object drawNestedValue(Random random, ModelColumn column, int itemCount) {
+    List<ModelColumn> children = column.children();
+    if (column.kind() == ValueKind.ROW) {
+      return ModelRows.buildRow(children, field -> drawPart(random, field));
+    }
+    Stream<Object> items =
+        Stream.generate(() -> drawPart(random, children.getFirst())).limit(itemCount);
+    return column.kind() == ValueKind.ARRAY
+        ? items.toList()
+        : ModelValues.buildMap(
+            items.distinct().toList(), key -> key, _ -> drawPart(random, children.getLast()));
+  }
+
+  private static Object drawPart(Random random, ModelColumn part) {
+    if (part.nullable() && random.nextInt(5) == 0) {
+      return null;
+    }
+    Object value =
+        part.kind().isNested()
+            ? drawNestedValue(random, part, random.nextInt(3))
+            : drawValue(random, part);
+    // Inside a nested value, 'lodestar sql' refuses the few times that DuckDB cannot parse.
+    boolean isTooEarly =
+        value.equals(LocalDate.ofEpochDay(Integer.MIN_VALUE))
+            || (value instanceof Instant time
+                && time.isBefore(MIN_NESTED_TIMESTAMP)
+                && ModelValues.toEpochMicros(time) != -Long.MAX_VALUE);
+    return isTooEarly ? drawPart(random, part) : value;
   }
 
   static Object drawSmallValue(Random random, ModelColumn column) {
@@ -157,6 +197,7 @@ public final class ValueGenerator {
           Instant.parse(pickOne(random, ZONE_TRANSITIONS))
               .plusSeconds(1800L * random.nextInt(-20, 21));
       case UUID -> new UUID(0, number);
+      case ARRAY, MAP, ROW -> drawNestedValue(random, column, random.nextInt(2));
     };
   }
 
@@ -191,6 +232,7 @@ public final class ValueGenerator {
                       + (random.nextBoolean() ? "T00:00:00Z" : "T23:59:59.999999Z"))
               : ModelValues.toInstant(pickOne(random, LONGS));
       case UUID -> new UUID(pickOne(random, LONGS), pickOne(random, LONGS));
+      case ARRAY, MAP, ROW -> drawNestedValue(random, column, random.nextInt(4));
     };
   }
 
@@ -216,6 +258,7 @@ public final class ValueGenerator {
       case DATE -> LocalDate.ofEpochDay(intValue);
       case TIMESTAMP -> ModelValues.toInstant(longValue);
       case UUID -> new UUID(random.nextLong(), random.nextLong());
+      case ARRAY, MAP, ROW -> drawNestedValue(random, column, random.nextInt(12));
     };
   }
 

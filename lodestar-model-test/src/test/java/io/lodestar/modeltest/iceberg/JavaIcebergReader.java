@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.ByteBuffers;
@@ -39,9 +41,13 @@ public record JavaIcebergReader(CatalogClient catalog) {
               .map(JavaIcebergReader::toExpression)
               .reduce(Expressions.alwaysTrue(), Expressions::and);
       List<Map<String, Object>> rows = new ArrayList<>();
+      Table icebergTable = catalog.loadTable(relation.name());
+      // The library adds a filter's columns to select() itself, but only if they are scalar.
+      List<String> names = new ArrayList<>(ModelColumn.getNames(selection.columns()));
+      selection.filter().forEach(term -> names.add(term.column().name()));
       try (var records =
-          IcebergGenerics.read(catalog.loadTable(relation.name()))
-              .select(ModelColumn.getNames(selection.columns()))
+          IcebergGenerics.read(icebergTable)
+              .project(icebergTable.schema().select(names))
               .where(filter)
               .build()) {
         records.forEach(
@@ -95,6 +101,17 @@ public record JavaIcebergReader(CatalogClient catalog) {
     return switch (value) {
       case ByteBuffer bytes -> ByteString.copyOf(ByteBuffers.toByteArray(bytes));
       case OffsetDateTime time -> time.toInstant();
+      case List<?> elements -> elements.stream().map(JavaIcebergReader::toModelValue).toList();
+      case Map<?, ?> entries ->
+          ModelValues.buildMap(
+              entries.keySet(),
+              JavaIcebergReader::toModelValue,
+              key -> toModelValue(entries.get(key)));
+      case Record row ->
+          ModelValues.buildMap(
+              row.struct().fields(),
+              field -> field.name(),
+              field -> toModelValue(row.getField(field.name())));
       case null, default -> value;
     };
   }

@@ -69,9 +69,20 @@ final class PythonProcess implements AutoCloseable {
     if (json.isNull()) {
       return null;
     }
+    List<ModelColumn> children = column.children();
     return switch (column.kind()) {
       case DATE -> LocalDate.ofEpochDay(json.longValue());
       case TIMESTAMP -> ModelValues.toInstant(json.longValue());
+      case ARRAY ->
+          json.valueStream().map(element -> parseValue(children.getFirst(), element)).toList();
+      case MAP ->
+          ModelValues.buildMap(
+              json,
+              pair -> parseValue(children.getFirst(), pair.required(0)),
+              pair -> parseValue(children.getLast(), pair.required(1)));
+      case ROW ->
+          ModelRows.buildRow(
+              children, field -> parseValue(field, json.required(children.indexOf(field))));
       default -> TextFormat.parseValue(column, json.textValue());
     };
   }

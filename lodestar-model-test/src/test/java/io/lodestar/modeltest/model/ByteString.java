@@ -12,13 +12,15 @@ public record ByteString(String hex) {
     return HexFormat.of().parseHex(hex);
   }
 
-  /** Wraps a byte array, and returns any other value unchanged. */
+  /** Wraps each byte array in {@code value}, which may be nested. */
   public static Object wrapIfArray(Object value) {
-    return value instanceof byte[] bytes ? copyOf(bytes) : value;
+    return ModelValues.mapScalars(
+        value, scalar -> scalar instanceof byte[] bytes ? copyOf(bytes) : scalar);
   }
 
   /** The inverse of {@link #wrapIfArray}. */
   public static Object unwrapValue(Object value) {
-    return value instanceof ByteString bytes ? bytes.toArray() : value;
+    return ModelValues.mapScalars(
+        value, scalar -> scalar instanceof ByteString bytes ? bytes.toArray() : scalar);
   }
 }

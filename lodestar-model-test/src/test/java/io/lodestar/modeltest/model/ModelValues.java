@@ -1,15 +1,47 @@
 package io.lodestar.modeltest.model;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The order and the arithmetic of values. */
 public final class ModelValues {
   private ModelValues() {}
+
+  /** Applies {@code mapper} to each scalar but the keys of maps, in a value that may be nested. */
+  public static Object mapScalars(Object value, UnaryOperator<Object> mapper) {
+    return switch (value) {
+      case null -> null;
+      case List<?> elements ->
+          elements.stream().map(element -> mapScalars(element, mapper)).toList();
+      case Map<?, ?> entries ->
+          new LinkedHashMap<>(Maps.transformValues(entries, entry -> mapScalars(entry, mapper)));
+      default -> mapper.apply(value);
+    };
+  }
+
+  /** Returns a map with an entry for each of {@code items}, whose keys must be distinct. */
+  public static <T> Map<Object, Object> buildMap(
+      Iterable<T> items, Function<T, Object> getKey, Function<T, Object> getValue) {
+    Map<Object, Object> entries = new LinkedHashMap<>();
+    for (T item : items) {
+      Object key = Objects.requireNonNull(getKey.apply(item));
+      checkState(!entries.containsKey(key), "the map has the key %s twice", key);
+      entries.put(key, getValue.apply(item));
+    }
+    return entries;
+  }
 
   /** Replaces a negative floating-point zero with the positive one. */
   public static Object normalizeZero(Object value) {

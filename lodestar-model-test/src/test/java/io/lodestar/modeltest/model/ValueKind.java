@@ -13,7 +13,14 @@ public enum ValueKind {
   BYTES,
   DATE,
   TIMESTAMP,
-  UUID;
+  UUID,
+  ARRAY,
+  MAP,
+  ROW;
+
+  public boolean isNested() {
+    return this == ARRAY || this == MAP || this == ROW;
+  }
 
   public boolean isFloatingPoint() {
     return this == FLOAT || this == DOUBLE;

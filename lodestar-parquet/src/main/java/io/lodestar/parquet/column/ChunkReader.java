@@ -8,7 +8,6 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.bytes.RetentionLimit;
 import io.lodestar.core.runtime.IdleThreads;
-import io.lodestar.core.schema.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.RetentionLimit;
-import io.lodestar.core.schema.DataType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.EnumSet;

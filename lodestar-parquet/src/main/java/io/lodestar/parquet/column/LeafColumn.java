@@ -4,7 +4,8 @@ import io.lodestar.core.schema.DataType;
 import java.util.List;
 
 /**
- * A column of scalars, which has one chunk in each row group: a flat field, or a part of a nested one.
+ * A column of scalars, which has one chunk in each row group: a flat field, or a part of a nested
+ * one.
  *
  * @param path the names from the file's root, which are several exactly in a nested field
  * @param maxRepetitionLevel the number of arrays and maps around it

@@ -4,8 +4,8 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 
 /**
- * The repetition or definition levels of one page of a nested leaf, as one bit-packed run. Zstandard
- * shrinks equal levels as run-length encoding would.
+ * The repetition or definition levels of one page of a nested leaf, as one bit-packed run.
+ * Zstandard shrinks equal levels as run-length encoding would.
  */
 final class LevelWriter {
   private final int width;

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
-/** The inverse of {@link NestedSplitter}: joins one page of each leaf into a page of whole cells. */
+/**
+ * The inverse of {@link NestedSplitter}: joins one page of each leaf into a page of whole cells.
+ */
 public final class NestedAssembler {
   private static final int NO_PAGE = -1;
 

@@ -25,7 +25,9 @@ public final class NestedSplitter {
     return cells;
   }
 
-  /** Moves the buffered rows to the leaves, and returns the number of levels that their page has. */
+  /**
+   * Moves the buffered rows to the leaves, and returns the number of levels that their page has.
+   */
   public long splitRows(int firstRow, int rowCount) {
     byte[] array = cells.contents.getArray();
     int position = 0;
@@ -76,7 +78,8 @@ public final class NestedSplitter {
     return position;
   }
 
-  private int splitCell(NestedNode node, boolean isNull, int repetitionLevel, byte[] array, int offset) {
+  private int splitCell(
+      NestedNode node, boolean isNull, int repetitionLevel, byte[] array, int offset) {
     if (isNull) {
       addLevels(node, repetitionLevel, node.definitionLevel - 1);
       return offset;

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class ChunkWriterTest {
-  private static final LeafColumn LEAF = LeafColumn.ofFlatField(1, "state", DataType.STRING, /* required= */ true);
+  private static final LeafColumn LEAF =
+      LeafColumn.ofFlatField(1, "state", DataType.STRING, /* required= */ true);
 
   /** {@code dataPages} are the stored bytes that follow the dictionary. */
   private record Chunk(ChunkInfo info, ByteWriter bytes, String dataPages) {}
@@ -77,8 +78,7 @@ class ChunkWriterTest {
   }
 
   private List<String> readValues(Chunk chunk, int rowCount) throws IOException {
-    var reader =
-        new ChunkReader(LEAF, compressor.getDecompressor());
+    var reader = new ChunkReader(LEAF, compressor.getDecompressor());
     reader.wrap(chunk.info(), chunk.bytes().getArray(), 0);
     List<String> values = new ArrayList<>();
     for (int row = 0; row < rowCount; row++) {
