@@ -19,7 +19,7 @@ final class CreateTableCommand extends NamedTableSubcommand {
       required = true,
       paramLabel = "DEFINITIONS",
       description =
-          "Such as \"sku STRING, stock BIGINT NOT NULL\". Types: BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP, UUID, JSON.")
+          "Such as \"sku STRING, stock BIGINT NOT NULL\". Types: BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP, UUID, JSON, ARRAY<TYPE>, MAP<TYPE, TYPE>, ROW<NAME TYPE, ...>.")
   String columns = "";
 
   @Option(
