@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs this machine's part of a fleet benchmark. See docs/operations/fleet-benchmark.md.
+"""Runs this machine's part of a fleet benchmark. See docs/reference/fleet-benchmark.md.
 
 Every machine gets the same command, and skips the actions that its role has no part in.
 """

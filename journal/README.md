@@ -13,6 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Runs on separate machines](fleet-runs.md)
 - [What grows with the cluster](large-clusters.md)
 - [Records of earlier runs](earlier-runs.md)
+- [The changes of earlier releases, in full](earlier-releases.md)
 - [The load generator's threads and CPU](load-generator.md)
 - [Tracing a request's stages](request-trace.md)
 - [A restarted node's cold code](warm-up.md)

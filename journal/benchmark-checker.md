@@ -60,3 +60,52 @@ changes.
   Shenandoah (`load-generator.md`).
 - Dispatch lag at first included batches that had waited for room among the requests in flight, so a
   stalled server was reported as a saturated generator. Only batches that were free to go count now.
+
+## Details in release 0.4.0
+
+### Checks
+
+| Promise | Check |
+|---|---|
+| P1, P5 | Clients and stream each sum a digest of (offset, key, written values) per window of offsets. The sums must be equal, apart from at most one change per write of unknown outcome. |
+| P1 | After the load, every replica of a bucket reaches its end offset, and their indexes have the same digest (`compared_replica_count`). |
+| P2 | A lookup returns a version no older than any that its process knew when it was sent, and the row that the stream has at that version. An absent result needs a delete at or after the known version. |
+| P3 | Offsets are contiguous for every reader. Each before-image is the key's prior after-image. All readers, hot or cold, get the same digest per window and projection. |
+| P4 | Each history query, and a final scan of all columns, equals aggregates kept from the stream at the same offsets. |
+| P6 | A write gets an offset above every known version of its key. Each update is its operation applied to its before-image. A failed condition needs a version at which it was false. |
+
+Every write of a transaction is checked in these ways, so an acknowledged one is whole and a failed one has no effect. Whether one with an unknown outcome is whole is left to the [promise check](../docs/reference/testing.md#the-promise-check).
+
+Memory is 24 bytes per key plus about 130 MB, whatever the number of writes. Above
+`max_tracked_keys`, the per-key checks cover every second, fourth, … key. Real-time order is checked
+within each process, not between processes. Absent results and failed conditions carry no version, so
+a matching change up to a second after the reply also explains them. A workload without a live reader of
+all columns gets an extra one if it has lookups or queries; otherwise the stream is verified after the load.
+
+### Several machines
+
+```sh
+bin/lodestar bench workloads/fleet.yaml --server 10.0.0.11:7400 --server-cores 240 \
+  --processes 64 --listen 10.0.0.5:7399 --report report.json   # on one machine
+bin/lodestar bench --join 10.0.0.5:7399                        # on each of 63 others
+```
+
+[Scripts](../docs/reference/fleet-benchmark.md) start the servers, a blob store and these processes, and summarize the run.
+
+Readers are assigned to the processes in turn. By default, clients run only in processes that have a live
+reader of all columns (8 in the reference workload), because that reader verifies their results.
+A fleet's stream is too much for one machine, so `fleet.yaml` uses these fields:
+
+| Field | Effect | What is still checked |
+|---|---|---|
+| `checks.verifiers: N` | One verifier is split by bucket among N processes, and clients run in all processes. With more processes than clients, those with a reader of history get none first. | Every write and change (P1, P3, P5). Lookups and the real-time order of writes only where client and bucket meet in one process: one request in `--processes`. |
+| `checks.max_scanned_buckets: N` | Each verifier's history queries and final scan, and the comparison of replicas, cover N random buckets. | P4 and the followers' indexes on that sample. The queries are that much lighter. |
+| `readers[].parts: N` | Each live reader of the group is split by bucket among N processes. | Everything. |
+
+Choose N to divide the node count. Each part then reads from its own nodes, as long as leaders are where a new table put them.
+
+The first process saves each other one's checker state once per interval. If one is lost after the preload, or silent for a minute, the run continues without its load and readers.
+What it wrote or verified after that checkpoint counts as unchecked, so the exit code is 3.
+
+Histograms and checker state are merged. Clocks are aligned once, to within half a round trip.
+The `--listen` port has no authentication; use it on a trusted network.

@@ -26,3 +26,21 @@ a deletion two. With a directory each costs two `stat` calls, because a volume c
 ## Copies
 
 A complete but outdated copy of the store has the identity too. That [lost data](bugs/outdated-store-takes-commits.md), and led to generations.
+
+## Details in release 0.4.0
+
+### Identity
+
+A cluster's store holds its identity, `clusters/CLUSTER_ID/`. A node that does not find it, as with an empty mount point, a mistyped
+prefix or another cluster's store, treats the store as down and logs `is not the blob store of this cluster`. It checks with every upload,
+deletion, listing and lookup of a missing object, and carries on as soon as the volume is mounted.
+
+The controller creates the identity once, with the first table or restore. It chooses only a store in which a majority of the nodes has
+registered, and which holds the newest commit of every table. To move a store, stop the nodes, copy all objects, and delete `clusters/` from the old copy.
+
+An outdated copy, as on a stale mount or an asynchronous replica, counts as down too, and the node logs `is an outdated copy`. For this the controller writes a new
+*generation* object before each commit and restore. Its other nodes look for that object, so a leader that alone has a fresh copy hands over. Tasks and tiering check the newest
+generation; reads on a node outside the controller learn it within 10 s. A store with that generation also counts as the cluster's if it has lost its identity, which the controller's next leader writes again.
+
+A node of the controller that cannot use its store votes against a leader with another `blob.location`, and otherwise abstains. After an upgrade from a release without generations,
+the first one requires the newest commit of every table; until then the controller's leader logs `lacks commit`.

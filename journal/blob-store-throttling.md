@@ -56,3 +56,18 @@ A client took status 400, 403 and 404 alike for a missing file, so a wrong bucke
 In a versioned bucket a deletion only adds a delete marker, so a purge freed nothing. It now lists and deletes the versions, and the delete markers afterwards: removing a marker
 first would bring the version below it back. Collection leaves versions to a lifecycle rule, since an operator may keep them as protection. The node learns of versioning from
 the `DeleteMarker` field of a deletion's response, which needs no permission.
+
+## Details in release 0.4.0
+
+### Throttling and errors
+
+Each node and each client sends its requests at any rate until the store answers with status 503 or 429. Each such answer then lowers that process's rate by a fifth, down to one request per second, and each
+other answer raises it. A throttled request is sent again within that rate, oldest first, so reads and commits slow down and do not fail. A node gets the share of eight clients.
+
+| Answer | Sent again | Fails |
+|---|---|---|
+| 503, 429 | At the lower rate | After 30 s of throttling |
+| Another 5xx, a timeout or a broken connection | Twice. Beyond 100 repetitions, each must be earned by an answered request. | With the last error |
+| 401, 403 | No, but a client first requests new URLs, until its request timeout | With `the blob store denied access`. No repair starts. |
+
+The metric [`blob_requests_total`](../docs/operations/cluster.md) counts a node's requests by operation and outcome.

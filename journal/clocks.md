@@ -71,3 +71,44 @@ LD_PRELOAD=/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1 FAKETIME_TIMEST
 
 With one node 30 days ahead, scans as of before, during and after the shift were exact, and its metric showed 2,592,000 s. With all three ahead for 20 s,
 nothing expired. The table that release 0.2.0 had stamped in the future was refused after the upgrade.
+
+## Details in release 0.4.0
+
+### Cluster time
+
+A change's timestamp is the *cluster time* at its leader, or its predecessor's timestamp if that is greater. Each node reads the wall clocks of the
+*reference nodes* every second (every 5 ms per node above 200 nodes). Those are all storage nodes or, in a larger cluster, seven: the lowest ids of each rack in turn.
+
+The time is *verified* when a majority of them answer within 400 ms and agree within 250 ms, and stays so on the monotonic clock for 20 minutes. A node
+uses its own wall clock while that is within 250 ms of the result. If its own clock jumps ahead, as after a suspend, it needs a new majority.
+
+### Unreliable times
+
+Each bucket logs the times that its timestamps cannot resolve. A read at such a time fails with `FAILED_PRECONDITION` and names the range; offsets and other times still work.
+A restored table inherits the ranges. A bucket keeps 16, and joins the closest beyond that.
+
+| Cause | Timestamps | Refused |
+|---|---|---|
+| A leader writes without a verified time | A lower bound: at worst the predecessor's, or 1970 in an empty bucket | From that timestamp until the time is verified |
+| A majority of clocks was ahead, or one leader's under release 0.2.0 | Stay at their future value until that time comes | From the last past timestamp until then |
+| A majority of clocks is behind | Stand still | From the last right timestamp until the correction. A node that restarts for the correction cannot tell this from the previous case. |
+
+To read a table by time again before its future timestamps have passed, import its rows into a new table.
+
+`lodestar sql`, Spark with [its jar](../docs/guides/iceberg.md#spark) and the Python package also refuse to compare the column `_timestamp` with a constant in any bucket's range, and to read [versions](../docs/guides/point-in-time-joins.md) across one.
+Functions of that column and joins on it use the stored values.
+
+### Expiry
+
+| What | Measured by |
+|---|---|
+| [Retention](../docs/operations/history.md#retention) | The cluster time and the cluster's age; both must have passed |
+| [Rows with a TTL](../docs/guides/row-expiry.md) | The monotonic clocks of the bucket's replicas |
+| Dropped tables | The cluster's age |
+| Plans, file collection, sessions | One node's monotonic clock |
+| [Idempotency keys](../docs/guides/idempotency.md#the-horizon) | The cluster time and the leader's monotonic clock, which must both agree |
+| Certificates and tokens | Each node's wall clock. A node whose clock is outside their validity refuses them. |
+
+
+The cluster's *age* is the monotonic time for which the controller has had a leader, less 0.1% for a fast oscillator. It is logged at least every 10 s, so an election or a restart
+only delays expiry. Let NTP step a large error, because slewing changes the rate of the monotonic clock too.

@@ -86,3 +86,26 @@ as with 256. The cache is now 1/32 of the heap. The short test now plans the new
 
 The head records each compaction, and each task stores its result in the blob store. A new controller leader issues the same tasks, and those with a stored result
 return it at once.
+
+## Details in release 0.4.0
+
+### Maintenance
+
+The controller hands tasks to the nodes with `worker=true` or, if none is running, to the storage
+nodes; from 32 nodes on, not to its own. A node runs one task at a time on one thread. Bases, collections and small compactions get every other turn, so thousands of them delay no repair or restore. The task of a node that fails goes to another. On a
+storage node, compaction writes at most 64 MiB/s, or its share of three times the rate at which the table
+was tiered if that is more. Each level has one compaction at a time, and those above the first use a quarter of the nodes. The head records
+them, so after an election they continue with the files that are finished.
+
+| Work | When | Effect |
+|---|---|---|
+| Compaction | The tiered files reach 32 MiB per bucket or 10,000 files (256 if a bucket has under 128 KiB in each), or are `history.compaction-interval` old | Rewrites them as files of `history.file-size` with contiguous buckets and offsets. The pages of buckets with 4,096 changes or more per file are copied without decoding. |
+| Further levels | 16 results of one level exist, or they reach 32 MiB per bucket or span a day | Joins them, so that each bucket has one range per day in them. A result is final once its ranges average 16 MiB (1 MiB if that makes at most 200,000 a day) or it spans 12 hours. A final segment is rewritten if that quarters its files or its small ranges. |
+| Base | A bucket's new changes reach 1 to 1.5 times (by bucket number) the greater of its rows and `history.base-min-changes`, and as many times the bytes of its base. Or it has any, and its base has at most a million rows and is older than `history.base-interval` per 50,000 of them. | Writes the bucket's live rows. A scan starts at the newest base at or below its offset. |
+| Pruning | With each new base | Drops an older base if a scan without it reads at most four changes per row (or four times `history.base-min-changes`), or the bucket has more than 32. |
+| Retention | A base becomes older than the table's retention | Verifies that base, moves the bucket's earliest offset to it unless that would pass the newest [published cut](../docs/concepts/transactions.md#published-cuts), and drops the files that are wholly below the earliest offsets. Files that are being compacted go afterwards. |
+| Collection | About every 1.25 plan lifetimes, if the table had a commit | Deletes objects that no commit and no restore references. Garbage lives for 1 to 2.5 lifetimes. |
+| Purge | When a [dropped table](../docs/operations/restore.md#drop-a-table) expires or is purged | Deletes the table's markers at once. Its directory goes after a plan lifetime, which backups in progress need, once no restore pins it. |
+
+Only collection and purges delete a table's objects, except that a restore's failed copy task deletes its own uploads. Collection deletes nothing if it cannot read all
+of the metadata, and ignores objects whose names it does not know. It keeps the inputs of a compacted file that is missing.

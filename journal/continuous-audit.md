@@ -49,3 +49,62 @@ snapshot. The checksum was then below the peers' agreements, and the replica rea
 
 The timeout of random runs is now two such rounds if that exceeds 120 s, as it does for 47 of the 529. `AuditTimeout` counts the bytes in history itself, because the auditor's own count would
 grow with any waste. All these runs are of `5b64761d` with only the two changes; later commits give the seeds other schedules.
+
+## Details in release 0.4.0
+
+### Continuous audit
+
+Each shard audits its replicas one at a time, the one with the oldest agreement first. Finding a difference needs no other node.
+
+1. It computes a checksum of a snapshot of the index: the row count, and the sum of the rows' hashes.
+2. Once that snapshot's offset is tiered, it computes the same from cold history: the newest base, plus the changes after it.
+
+Only one replica of a bucket reads the base in a round. The others continue from its result, and read the base themselves before they report a difference.
+Older history is checked only by the command.
+
+After a difference, all other replicas of the bucket are audited next, each from the base. If all agree with history, the differing index stops serving and is [rebuilt](../docs/operations/cluster.md#rebuilding-an-index). Otherwise history may be wrong,
+so every index is kept, as is the only replica of a bucket. The alert stays until the replica's next agreement.
+
+| Setting | Default | Effect |
+|---|---|---|
+| `audit.interval` | 1 day | The time between two audits of a replica |
+| `audit.rate` | 2 MiB/s per core, at most 64 MiB/s | Limits the node's reads, and so can make a round longer than the interval |
+| `audit.enabled` | `true` | |
+
+| Metric (`lodestar_audit_…`) | Meaning | [Alert](../docs/operations/audit.md#audit-alerts) |
+|---|---|---|
+| `agreement_timestamp_seconds{table,bucket}` | The last time at which this node's replica was equal to history, or 0 | |
+| `different{table,bucket}` | 1 from a difference until the next agreement | At once |
+| `consecutive_failures{table,bucket}` | Attempts that could not read the index or history. They are no difference. | At 4 |
+| `age_seconds` | The longest time that a replica of this node has gone without an agreement | At 30 days |
+| `hashed_bytes_total` | What `audit.rate` limits: each row or image that was read, plus about 50 bytes | |
+
+After `node remove --lost`, a replica is not audited until its new epoch has started. A process or a new replica waits 10 minutes for its first audit. After a difference or a failure, the audit is repeated after 10 minutes, and then
+at doubling delays up to the interval. Step 1 keeps the replica's obsolete index files on the disk, and stops if that is full.
+
+While it runs, the audit's threads use up to 1% of a node's cores (measured). By extrapolation, a round takes
+15 minutes for 20 million rows of 200 B on a node of 4 cores, and three days for 10 TB on one of 32.
+
+#### Stored progress
+
+`shard-N/audit` holds each replica's last agreement, difference and result of step 1, so a restart repeats only the running step and those of
+the last 5 seconds. It has a format version, a CRC-32C and JSON. If it is missing or damaged, the audits start again.
+
+### The method of the command
+
+1. Each replica digests a snapshot of its index, at whatever offset it has reached. A digest is the sum
+   of 64-bit hashes of key, version and non-null cells, in 1,024 ranges of the key's hash.
+2. One replica replays the stream, from cold history and then from its hot log. A change adds its
+   after-image and subtracts its before-image, so the replay holds no rows. It yields a digest at each
+   replica's offset and at the tiered offset.
+3. The same replica digests the as-of scan of history at the tiered offset. Without `--from-newest-base`, it also replays the changelog files whose
+   changes the hot log has, digests the scan at each base, verifies every column, also of expired changes that are still stored, and reads the metadata from the blob store instead of the cache, with bucket 0 also Iceberg's. The history line shows the first of these that fails or differs.
+4. If a range differs, these steps are repeated for that range alone, until it has few enough rows to
+   list. A bucket of 100,000 rows takes one more pass; one of 250 million takes two.
+
+Only digests and the listed keys cross the network. Four buckets are audited at a time, and a node uses
+one thread per shard for it. The hash detects faults; it is not cryptographic.
+
+Replicas also compare a running checksum of the changelog with every entry, and one that differs stops
+serving. The audit reports its index as `unavailable`, and its node logs "stops serving". Repair it by
+[emptying that node's disk](../docs/operations/runbook.md#replace-a-disk).

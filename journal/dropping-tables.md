@@ -64,3 +64,29 @@ Seed 10341 restored a table that was being purged, and got an empty one. The res
 nothing, but a node had cached the table's first commit. It now checks the controller's list of purged tables, and that a marker still exists.
 
 Another wrong guess: that hiding marked tables in `findTable` covered all readers of the metadata. Both listings iterate over it, and showed a dropped table until it was tiered.
+
+## Details in release 0.4.0
+
+### States
+
+| `state` | Meaning | Ends when |
+|---|---|---|
+| `fencing` | The drop cannot be cancelled, and the table cannot be opened. Its name is still taken. | Each bucket has committed a fence, which stops its writes, lookups and streams, or has been declared lost. The command then returns. |
+| `tiering` | The name is free. The replicas remain, and appear in the status and the metrics as `NAME@dropped-ID`. A restore waits for up to five minutes, whatever `--timeout` is, unless it has `--tiered-only`. | The blob store has every change and, if the table had transactions, a record of the drop among its [cuts](../docs/concepts/transactions.md#published-cuts). |
+| `restorable` | Only the blob store has the table. | `history.drop-retention` has elapsed and no restore is running. The controller counts elapsed time, so wall clocks cannot shorten it. |
+
+| Situation | Effect |
+|---|---|
+| A bucket has no leader, or is cut off from the controller | The command ends with an unknown outcome. The drop completes by itself once the bucket is back or its nodes are [declared lost](../docs/concepts/fault-model.md#declaring-a-node-lost). With `--purge`, it is enough that all of the bucket's nodes are up. |
+| The blob store is down, or the WAL is full | The drop succeeds. Disk space is freed after tiering, or by a purge, which discards the untiered changes. |
+
+### Reused names
+
+A client never reaches a table that was dropped before its call began. If its node cannot reach the controller, opening a name needs the confirmation of one
+bucket's leader; without it, the client tries other nodes until its timeout. The HTTP API, the Iceberg catalog and each plan of a read of history do the same. `table list` needs the controller. Only
+the Iceberg catalog's list of tables uses such a node's cached metadata, which may be outdated.
+
+An administration call resolves its name once, before its first attempt. If it ends with an unknown outcome, it may still take effect later, but only on
+that table. A late create or restore is refused if its name has been created or dropped since, a late `table set` if the options have been set since,
+and a late drain if the node has been drained or returned to service since. The time that a call waits for its name to be resolved counts too.
+A call that overlaps an election or a restart of the controller is refused if its subject changed so shortly before that their order is unknown: within 10 s plus the call's wait. Repeat it. A drop or an added column is not, if the client has the table open.

@@ -141,7 +141,7 @@ bin/lodestar bench workloads/memory.yaml --cores-per-node 0 --jvm-option=-Xmx2g 
   --override tables.1.weight=1 --override 'tables.0.history_queries=[]' --override lookups.per_write=0 --override readers.1.count=0
 ```
 
-The writes kept their rate and none failed, with a p99 of 47 to 860 ms per 5 s. The [streams yielded](../docs/guides/streams.md#latency-and-memory), and fell 62 s behind. They yield
+The writes kept their rate and none failed, with a p99 of 47 to 860 ms per 5 s. The [streams yielded](../docs/reference/streams.md#latency-and-memory), and fell 62 s behind. They yield
 more than necessary: **the link was about 60% used.** The limit was then removed, and the readers were current within 15 s.
 
 ## 750 nodes of one core
@@ -418,7 +418,7 @@ bin/maven -Dquick -pl lodestar-parquet -am test -Dtest='HistoryBenchmark#*Slow*'
 ## Readers that fall behind
 
 In the [fault runs](#stalls-during-faults) at 200,000 writes/s, 35 live readers stopped for 10 s, as in `workloads/reader-lag.yaml`. The limit for their catch-up is 15 s.
-Readers that are further behind than the [stream cache](../docs/guides/streams.md#latency-and-memory) reaches are slower.
+Readers that are further behind than the [stream cache](../docs/reference/streams.md#latency-and-memory) reaches are slower.
 
 | Stolen CPU time | Current after | Write p99, ms: during the pause; during the catch-up | Lookup p99, ms |
 |---|---|---|---|

@@ -162,7 +162,7 @@ One machine cannot answer these, because they depend on 60 disks, on the tunnel'
    The targets are 32 µs, 12,500 packets/s, 1.2 times at p50 and 1.3 at p99, and 1 s.
 3. Which resource ends the rate steps, with the index on disk and in memory? Nothing above 2M writes/s has held, and the target is 3M.
 
-[The scripts](../docs/operations/fleet-benchmark.md) run the profiles `disk` and `memory`. The heap of `disk` is only 1 GiB, because the preload's time grows with the heap: four times 8 GiB would take a quarter of an hour.
+[The scripts](../docs/reference/fleet-benchmark.md) run the profiles `disk` and `memory`. The heap of `disk` is only 1 GiB, because the preload's time grows with the heap: four times 8 GiB would take a quarter of an hour.
 
 ### The hosts
 

@@ -85,3 +85,52 @@ Four bugs were introduced one at a time, against `HistoryScenarioTest`:
 | Collect without regard to the fence | 11 of 12 scenarios |
 | A new controller leader does not write the missing marker | Nothing at first: the periodic listing steps over a gap. The commit-step scenarios now check that markers are consecutive. |
 | Accept a range that does not start at the accepted offset | Nothing at first: no scenario had two leaders upload the same changes. One now pauses a node after its upload. |
+
+## Details in release 0.4.0
+
+### From the WAL to a commit
+
+1. A bucket's leader keeps its committed changes in memory, and compresses them a page (1 MiB) at a
+   time. Every `tiering.interval`, or after `tiering.size` of changes, a node joins the pages of all
+   the buckets that it leads of a table into one file, sorted by bucket and offset. Changes that
+   exceeded the [tiering buffer](../docs/reference/metrics.md#memory-pools), or that precede the leadership, are read from the WAL. If a round
+   fails or outlasts the interval, and a test write fails too, the leader has a follower write the file.
+2. The controller **accepts** the file if each of its ranges starts at that bucket's accepted offset.
+   Otherwise another leader was first, and the node rewrites the rest at once.
+3. Every sixth of the interval (at most 5 s), the controller's leader writes a **head** that includes
+   the accepted files, checks that the store has all new objects, and **publishes** it in its log.
+   While it writes one commit itself, other nodes write the objects of further ones.
+4. It writes the **marker** `commits/SEQUENCE`. The next commit starts after that.
+5. Each node asks the controller's leader for the marker's offsets of its own replicas, 1,000 tables a second, or reads the
+   marker if that call fails. Only now may a replica delete WAL.
+
+Any node plans a read from the newest marker, once the controller or one of the table's bucket leaders has confirmed that the table is not dropped. So cold reads work without either, but not without both. A
+plan stays valid for `history.plan-lifetime`; a client that outlasts it requests another.
+
+The controller's replicated state has, per table, the name of the head, two offsets and an epoch per
+bucket, the accepted files, and up to 16 objects whose repair has failed. A new controller leader compares it with the newest marker before it
+accepts a file, and continues from the marker if that is ahead. It skips that for a table whose commit it has seen an earlier leader publish since its own start.
+A deposed leader finishes the commits of accepted files that it has begun, and its successor publishes them, so history advances even if every term is short.
+
+#### Many tables
+
+A round of a table costs about 20 requests however little it adds, so with many tables the small ones are tiered less often. All nodes then tier a table at the same time, and one commit takes their files.
+
+| Tables with changes that a node leads | With the default `tiering.interval`, a table with under 1 MiB of new changes waits for up to |
+|---|---|
+| Up to 600 | 30 s |
+| Up to 900; up to 1,800 | 45 s; 90 s |
+| More | 180 s |
+
+The first [published cut](../docs/concepts/transactions.md#published-cuts) of a table takes two such waits, so with over 1,800 tables Spark and Python may refuse it for a few minutes after its first transaction.
+
+The controller starts 20 small commits a second, or one for each table in a minute if that is more. Those of a dropped table, or with 256 KiB of files, do not wait.
+See the measurements.
+
+### Limits
+
+- A file whose upload outlasts `history.plan-lifetime` can be refused, and is then written again. Keep
+  that setting well above the time that a tiering round takes.
+- A node caches history's metadata in 1/32 of its heap, from 64 to 512 MiB. If a plan's range indexes exceed that, each of its responses reads them again:
+  give the nodes of a busy table with 50,000 buckets a heap of at least 8 GiB.
+- A restore copies through the nodes, as tasks in the same queue as compaction. A cancellation waits for the current step.

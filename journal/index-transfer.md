@@ -86,3 +86,58 @@ Four runs of `index-copy.yaml` wiped one node repeatedly. Each rate is one copy 
 - Damage in a filter, a block index or a state section still costs the replica. Those are about 1% of the bytes (computed).
 - A running copy is not preempted for a bucket with fewer indexes.
 - If the log is cut beyond the oldest range while the blob store is down, the replay fails and the whole copy is repeated.
+
+## Details in release 0.4.0
+
+### Rebuilds
+
+A replica whose index is empty, corrupt or behind its log rebuilds it without an operator. Meanwhile it
+replicates and votes as usual, but it serves no request, and hands over leadership if it is elected.
+
+| Situation | Source |
+|---|---|
+| The hot log has the missing changes | The hot log |
+| The missing changes are fewer than the rows of the newest base and the changes after it | Those changes, from cold history |
+| Otherwise | The rows that cold history has at the tiered offset |
+| History would supply `index.peer-copy-rows` (100,000) rows or more | All peers at once. A replay is preferred to a peer with over twice as many rows as it has changes. |
+| Those peers are at their limit | Cold history, for two buckets per node on different shards, until a peer is at less than half of its limit. The others wait. |
+| The node cannot write run files | All peers, into the write buffer. The old index is deleted first, and an index larger than the buffer continues as flushes succeed. |
+| The blob store fails | Any peer. A usable index is given up only after three failures. |
+
+A copy from peers has up to 32 key ranges. Each is one peer's snapshot, which the node writes directly to a run file. The ranges are installed
+atomically, together with the sessions and idempotency keys that the log has supplied. Every rebuild ends with a replay of the changes since its oldest snapshot, and a flush, which the replica awaits unless flushes fail.
+
+| Limit | Value |
+|---|---|
+| Copies from peers | 4 per node. The buckets with the fewest indexes start first. |
+| Copies to peers | 8 per node, and 8 more for repairs and for buckets with one index |
+| Loads from history; replays | 3; 8 per shard |
+| Rate of copies and loads | What the [disk](../docs/concepts/architecture.md#the-disk) and the network leave. A load also pauses while the shard's flush or merges are behind. `index.rebuild-rate` adds a limit per node. |
+| Rate of replays | That of the shard's other writes, so that a replay overtakes its log |
+
+| Interruption | Effect |
+|---|---|
+| A replay fails | It continues at the next offset. |
+| A peer fails or restarts | The copy continues at the next row, from any peer. After about 20 s without progress, history takes over. |
+| A load from history fails | It continues at the next row. |
+| The rebuilding node restarts | A replay or a load from history continues from the last flush. A copy repeats one range per peer, or starts again if it used the write buffer. It also starts again if the peers have cut their logs and the blob store is down, since no node then has the changes that its ranges lack. |
+
+A damaged block costs its key range: the replica stops serving, copies that range from a peer, and replays the changes since. The whole index
+is rebuilt if no peer answers three attempts, if the range is over half of the keys, at the 33rd repair since the node's start, or if the damage is outside the row blocks.
+
+The node logs the source and the duration of each rebuild, and each failure. To force a rebuild, stop
+the node, delete `shard-*/index` in its data directory, and start it.
+
+#### Membership
+
+Voting takes only the part of the log that is not tiered, which is a few megabytes per bucket. A new replica gets no older entries, unless the whole log is below 256 KiB. The index decides only who serves, and when a live replica may go.
+
+| Case | Steps | Status meanwhile |
+|---|---|---|
+| A node has been down for `repair.delay`, or is declared lost | Each of its buckets, all at once, removes it and adds a learner. The learner votes as soon as it has the log and has recovered. Its index follows. | Under-replicated until the index is complete |
+| A live replica moves | The new one stays a learner until its index is complete, since a fourth voter would only raise the quorum. The old one goes once all others are ready. | Moving |
+| That old replica stops during the move | After a second it is removed, and the learner votes. If no other voter has an index, it gets 20 s to restart. | Under-replicated |
+| A voter without an index is elected | It replicates, and hands over to the first voter that has an index and the whole log, even one with a slow disk. | |
+| No voter has an index | Each rebuilds from history. The bucket serves once the first has finished. | |
+
+A former replica keeps its files until every voter has an index. If its node returns with its index before then, it takes its replica back.

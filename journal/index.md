@@ -109,5 +109,5 @@ replays only the log after it. The log is cut below changes that are both tiered
 exceeds `wal.retained-size`. A leader keeps three times as much for a follower that is down.
 
 The index has its own offset. When that is behind the log's start, after a long outage or a lost disk,
-the replica replicates and votes at once, and fills its index from cold history or [its peers](../docs/operations/rebuild.md) meanwhile. Until
+the replica replicates and votes at once, and fills its index from cold history or [its peers](../docs/operations/cluster.md#rebuilding-an-index) meanwhile. Until
 then it hands leadership to a ready replica.

@@ -44,7 +44,7 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | Valid positions fail after a declared loss | [Fixed](bugs/declared-loss-refuses-valid-position.md) |
 | A call that overlaps a restart of the controller is refused | [Fixed](bugs/restart-refuses-administration-call.md) |
 | Outside engines fail on a moved blob store | [Fixed](bugs/moved-store-breaks-engines.md) |
-| History lag on MinIO and lookup latency at the full load; the copy rates behind the one-hour repair | In the [known issues](../README.md#unproven-at-full-scale), without a test: they need many machines |
+| History lag on MinIO and lookup latency at the full load; the copy rates behind the one-hour repair | In the [known issues](../docs/reference/known-issues.md#unproven-at-full-scale), without a test: they need many machines |
 | **Security** | |
 | A failed restore leaves its copy | [Fixed](bugs/restart-aborts-restore.md) |
 | Revoking a node needs restarts; presigned URLs and node connections outlive credentials, which expire by wall clocks; outside engines bypass grants; conditions reveal rows; `--set` shows a secret; no encryption at rest, rate limit or audit log | Break no promise; see [security](../docs/operations/security.md) |
@@ -72,10 +72,10 @@ Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. E
 | "Cannot drift apart", and an index that differs from history | By reading, no fault of the model causes that: an index has checksums, and the simulator compares each with the replay in every seed. The audit and its runbook are for unknown bugs and faulty memory; its test alters an index directly. |
 | A Flink sink does not notice a declared loss | [Fixed](bugs/sink-misses-lost-writes.md) |
 | "Never reaches a dropped table" | [Open](bugs/cut-off-node-shows-dropped-table.md) |
-| Import "does not guess", yet reads `1.234` as a fraction | The [manual](../docs/guides/import.md#what-needs-an-option) now names this default. It applies only if nothing in the file suggests a decimal comma; a refusal would reject ordinary files with three decimals. |
+| Import "does not guess", yet reads `1.234` as a fraction | The [manual](../docs/reference/import.md#what-needs-an-option) now names this default. It applies only if nothing in the file suggests a decimal comma; a refusal would reject ordinary files with three decimals. |
 | `sql` prints rows before an error | [Fixed](bugs/sql-casts-values.md) for `TIME '24:00:00'` |
 | Readers without an owner; more replicas than racks; a long frame closes its connection | The manual is corrected. A reader without an owner has nobody to restrict commits to, five replicas cannot be in three distinct racks, and the clients send no such frame. |
-| Flink's filters select buckets although they are "not pushed down" | The [manual](../docs/guides/flink.md#limits) is corrected |
+| Flink's filters select buckets although they are "not pushed down" | The [manual](../docs/reference/flink.md#limits) is corrected |
 | **Leads** | |
 | An I/O error counts as an absent file | [Fixed](bugs/damaged-metadata-deletes-replicas.md) |
 | A read error in a run file counts as damage | By [reading](deletions-on-a-node.md), it loses nothing: the range is copied again |

@@ -83,4 +83,47 @@ The buckets are nearly empty, so the repair's time is that of its coordination. 
 
 ## The questions for 900 machines
 
-Do 900 servers of one core carry 1.5M writes/s through the loss of a rack with the controller's leader, with every check passed and a history lag under 120 s? Which ends first: the generators' packets, the controller's loop, or the commits of a 7 MB head? The profile `large` of [the scripts](../docs/operations/fleet-benchmark.md) is that run.
+Do 900 servers of one core carry 1.5M writes/s through the loss of a rack with the controller's leader, with every check passed and a history lag under 120 s? Which ends first: the generators' packets, the controller's loop, or the commits of a 7 MB head? The profile `large` of [the scripts](../docs/reference/fleet-benchmark.md) is that run.
+
+## Details in release 0.4.0
+
+### A node of 10 TB
+
+For 200 replicas of 50 GB, give a node 32 GiB of heap and a disk of 12.8 TB. It [sheds replicas](../docs/operations/cluster.md#placement-repair-and-balancing) below
+1.1 TB of free space, and balancing adds none below 1.6 TB. With three racks, a failed node's replicas go to its own rack.
+
+The times of copies come from the real planners in a model of 60 such nodes, each of which sends and receives 500 MB/s. A load from history gets 50 MB/s, and costs three times that.
+They are not measured; the rates are. Tables of release 0.2.0 may give a few nodes only four peers, whose repair takes longer.
+
+| Event | Time | Bound by |
+|---|---|---|
+| A node fails: three voters | Seconds after `repair.delay` | The part of the logs that is not tiered |
+| Three indexes | 53 to 59 min, whichever node fails, with 3 or 10 racks | Its six peers, and two loads from history on each receiving node |
+| Draining a node | 1.4 h | Its peers, and `repair.max-moves` |
+| Replacing its disk within `repair.delay` | At least 5.6 h | 500 MB/s into that node. Removing the node restores three indexes sooner. |
+
+### Large clusters
+
+Measured up to 750 nodes. A node replicates with [a few others](../docs/operations/cluster.md#placement-repair-and-balancing) at any cluster size, but a client connects to every
+node that it uses, and a stream reader to every node. Join new nodes all at once: the controller adds them in batches.
+
+| Part | Sizing at 25,000 writes/s per node, with 40 readers |
+|---|---|
+| Node | 4 to 8 cores, of which the JVM uses 1.4; it sends 75 to 95 MB/s, mostly to readers |
+| Reader of all columns | 165 B per change, or 120 B with `stream.compression = zstd`. Split a reader by bucket if that exceeds its network. |
+| Blob store | A cold reader takes 95 B per change. 12 MinIO machines of 3 cores served four readers at over 1.5M changes/s each, beside 140 MB/s of uploads. Give every node the endpoint of a load balancer, or [all machines' URLs](../docs/operations/history.md#the-blob-store). |
+| Controller | At 750 nodes its leader used about 0.1 cores and 860 connections. Give the seeds at least 2 cores. |
+
+A node starts and serves in one core and 4 GiB. On the test network such nodes carried 8,000 writes/s each, with a p99 of seconds and a history lag of
+up to 110 s.
+
+#### Networks with costly packets
+
+With many nodes, a packet carries about one row. That is harmless where a packet costs 10 µs of CPU. An overlay network that runs in user space costs 50 to 250 µs, and
+its round trip grows with the packet rate. Writes and their results then share packets by themselves, for up to 20 ms; lookups never wait. These settings can save more:
+
+| Setting | When | Effect |
+|---|---|---|
+| `shards = 1` | Up to 50,000 writes/s per node | Half the links between nodes, and a core more for the network. [One run](packet-rate.md#third-attempt-fewer-connections-and-acknowledgments) on 10 nodes had a lookup p99 near 30 ms instead of 50. |
+| `shards.pinned = false` | 4 cores, of which the network takes one | Streams and WAL syncs can use every core. On 60 such machines, readers fell behind without it. |
+| `stream.compression = zstd` | Readers fill the network | A fifth fewer bytes, for more CPU |

@@ -36,3 +36,33 @@ Choosing each bucket's least loaded copyset gave even replica counts, which was 
 neighbor from 65 to 100 leaders: a leader had settled on one of its three sets. A penalty for reusing a set spreads them: at 60 nodes, 344 of 352 pairs of
 leader and follower share 18 to 26 of the leader's 67 buckets. The other 8 share about 45, because the last sets to be formed overlapped; they now exchange members with earlier ones. Varying the order
 of the followers gained nothing, since elections rank successors by the group id.
+
+## Details in release 0.4.0
+
+### Placement, repair and balancing
+
+The controller spreads each table evenly over the nodes, then the total. Replicas are weighted by their bytes on disk, and leaders by the request
+rate that they have sustained for five minutes. A bucket counts as more than one only at three times its table's median, so an even table never
+moves because of noise. Each node shares its buckets with about six others, at any cluster size, and repairs add a few. A node that joins later takes a few replicas from each of many nodes, and so has 20 to 50 peers.
+
+| Event | Reaction |
+|---|---|
+| A node stops or fails | Its buckets elect other leaders, without the controller. |
+| It stays down for `repair.delay` | Its replicas, the controller's included, are rebuilt on other nodes, if there is a spare one. It stays a member until it is removed. The controller logs the downtime, so the delay continues across its elections and rolling restarts. It starts anew when the node returns, or when all of the controller's nodes restart at once. |
+| A node returns | It gets its leaders back once it has been ready for `balance.leader-delay`; under load, gradually over `balance.leader-ramp`. |
+| Replicas share a rack, and another rack has a live node with disk space | One of them moves there, also if they are the controller's or `balance.enabled` is off. |
+| A node joins, or returns after a repair | Replicas move to it until each table's counts per node are within 5%, or within one. |
+
+All buckets of a failed node [regain their voters](../docs/operations/cluster.md#rebuilding-an-index) at once, and their indexes follow. A drain or balancing moves at most
+`repair.max-moves` of a node's buckets at a time, and removes each old replica only once the new index is complete.
+
+A node keeps free 1 GiB, twice its largest replica for merges, and a percentage of all its replicas. Each copy reserves 125% of its bucket until it is complete.
+
+| Percentage | Rule |
+|---|---|
+| 5% | A repair or a drain must leave this much. If no node has room, it waits: add a node or disk space. |
+| 10% | A node with less sheds its largest replicas, unless `balance.enabled` is off or a bucket would span fewer racks. |
+| 15% and another GiB | Balancing and shedding must leave this much. |
+
+Without a controller majority, writes, lookups, streams, failover and restarts continue. Tables cannot change, nothing is repaired, and no
+history is published, so the WAL grows as in a blob outage.

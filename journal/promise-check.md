@@ -227,3 +227,156 @@ That held in all seven runs, and in two more on `19a832c`. Seven were killed dur
 On an overloaded machine, `PromiseCheckIT` once failed with no violation: all twelve creations of the reused name had timed out after 2 s or were refused during the faults, and the test requires one that applied.
 The recorder now makes such a creation under load before the first fault, where it could always fall, and its failure is a violation. The faults, timeouts and assertions are unchanged.
 A first version made it after the faults. A reviewer (a model) found that weaker, since no load or fault then reached the table.
+
+## Details in release 0.4.0
+
+### Load
+
+The table has 6 buckets and 4,000 keys. Half of the requests go to 32 of them. Columns are added during the run. `--replicas` defaults to 3.
+
+`--seed` draws the schema: the types, the column order, and 2 to 4 key columns, of which 1 or 2 are the bucket key. A multiple of 4 gives more than 64
+columns. The model has five columns; the others are functions of those, and are checked in every row. Projections and filters use any columns, the added ones too.
+
+| Interface | Requests |
+|---|---|
+| Java, HTTP, command line | Upserts, partial updates, increments, deletes, each kind of condition, batches, lookups; streams from offsets and times, with projections and stalls; scans now, as of offsets and as of times, with projections and filters |
+| Java, HTTP, command line | Writes with an idempotency key, repeated concurrently and up to two minutes later |
+| Java, HTTP, command line | Transactions of up to 100 operations on the 100 rows of two further tables, some repeated with a key. Plain writes, lookups and cuts run beside them. |
+| Java, HTTP | A follower that resumes at its own offsets |
+| Java | A client with a 700 ms timeout, for unknown outcomes; scans by bucket key; lookups of changes that were just delivered; commits of a named reader |
+| Java, HTTP | A new table every few seconds: it is written, read through each node, and dropped |
+| Java, HTTP | One name that is created, altered, dropped and restored through random nodes. One call in four is withheld until later calls have ended. Each node's clients write to the name, keep old handles, and present old positions. |
+| Java | Writes to a table with a retention of 30 s, and its earliest offset |
+| Java | Writes and lookups of a table with a TTL of 5 s |
+| Command line | A named reader that is killed and resumes; `--from snapshot`; `table buckets`; a final `audit` |
+| Kafka's Java consumer | A follower, and replays from offsets. `local` starts two gateways, and kills or pauses one every 16 s; `record` takes `--kafka`. |
+| SQL | `NAME`, `NAME_as_of` and `NAME_changelog_since` |
+
+### Rules
+
+The reference is the changelog, read from its start after all other requests have ended.
+
+| Rule | Promise | Holds if |
+|---|---|---|
+| `LOST_WRITE` | P1 | Each acknowledged write is at its offset. |
+| `UNEXPLAINED_CHANGE` | P5 | Each change belongs to exactly one write, which was acknowledged or has an unknown outcome. |
+| `RETRY_RESULT` | P5 | All results for one idempotency key are equal. |
+| `WRITE_EFFECT` | Batches, updates | A write's changes are complete, adjacent, and what its operations make of the prior rows. |
+| `CONDITION` | No oversell | The conditions of an applied write held. |
+| `WRITE_ORDER` | Client order | A client's writes to a bucket apply in the order submitted. |
+| `LINEARIZABILITY` | P2, P6 | Writes, failed writes, lookups, scans by bucket key and deliveries have one order that agrees with real time. It is checked per bucket, which implies per key. |
+| `STREAM_ORDER`, `STREAM_CONTENT` | P3 | Each stream delivers the reference, with no gap or duplicate. |
+| `STREAM_START`, `STREAM_END` | [Streams](../docs/guides/streams.md) | A stream starts where it was asked to, and ends after every write acknowledged before it opened. A named reader skips nothing that it has not printed. |
+| `BEFORE_IMAGE`, `TIMESTAMP_ORDER` | P3 | Images chain per key, and timestamps never decrease in a bucket. |
+| `SCAN` | P4 | A scan equals the replay: to its offsets, to its time, or to an offset that covers every earlier acknowledgment. |
+| `NAMED_READER` | [Named readers](../docs/guides/streams.md#named-readers) | Offsets read back are those of the last acknowledged commit, or of one that failed. |
+| `HISTORY_LAG` | P4 | No acknowledged write stays untiered for five minutes. |
+| `TRUE_TIME` | [Clocks](../docs/operations/clocks.md) | A read by time that is answered is right within 1 s of the recorder's clock, until a majority of clocks is wrong. |
+| `EARLY_EXPIRY` | [Clocks](../docs/operations/clocks.md#expiry) | No change expires before its retention has passed, whatever the clocks say. |
+| `ROW_EXPIRY` | [Row expiry](../docs/guides/row-expiry.md) | No row is absent before its TTL has passed. In the end each has left by a delete with `expired` and its before-image. |
+| `STALE_TABLE` | [Reused names](../docs/operations/restore.md#reused-names) | No open or write reaches a table that was dropped before it began. |
+| `ADMIN_EFFECT` | The same | A refused call has no effect, an acknowledged one lasts, and a late one acts on no later table. |
+| `TABLE_CONTENT` | P1, [restore](../docs/operations/restore.md#restore-a-table) | A table has every write acknowledged since its creation, those of the table that it was restored from, and none of another. |
+| `STALE_POSITION` | [Positions](../docs/guides/streams.md#positions) | A position of a dropped table is refused, and so are bare offsets on its successor. |
+| `TRANSACTION` | P7, P8 | A transaction has all of its changes or none, once, at the acknowledged offsets, and each condition holds at its own change. A failed condition, an overflow and a lookup agree with a version during their call. A cut splits no transaction, and lacks no earlier one. None is in doubt without a declared loss. |
+| `UNEXPECTED_FAILURE` | [Fault model](../docs/concepts/fault-model.md) | Requests fail only as unavailable or unknown, at a time that cannot be resolved, with an idempotency key that seems ahead while the clocks of a majority are behind (until 30 s after their correction, which only `local` records), or after a declared loss at an epoch that starts between the tiered offset and the reader's position. No node exits. No node denies a new table, and none exists after a drop or a refused creation. After the faults, each interface answers, followers and history catch up, and `audit` passes, each within five minutes. |
+
+### Faults
+
+`--faults` selects from these. `local` shrinks the WAL, the index memory and the intervals of history maintenance, so that
+reads cross the hot/cold boundary and files are replaced under them. Its small WAL segments are compressed, as those of the default size are. `--set KEY=VALUE` overrides a setting.
+
+| Fault | Meaning |
+|---|---|
+| `kill`, `stop`, `pause`, `kill_majority`, `kill_all` | SIGKILL, SIGTERM or SIGSTOP |
+| `isolate`, `isolate_pair`, `block_one_way`, `pause_and_isolate` | Partitions of one or two nodes, which clients can cross; one direction of one link |
+| `reboot`, `reboot_all` | A kill that also deletes the witnesses; for all nodes, again during recovery |
+| `wipe_disk`, `restore_disk`, `damage_file` | An empty disk; an old copy; a flipped bit in, or the truncation of, a WAL or index file |
+| `restore_beside_stale_node` | A restored node and one that missed the same writes run without the third. |
+| `drain` | With more than three nodes: replicas move off one and back, while another is killed. |
+| `stop_blob_store` | The blob directory is unreachable. |
+| `cut_node_links`, `cut_controller_links`, `cut_blob_links` | Each link in turn: between two nodes, to the controller's leader, to the blob directory. A cut lasts until all changes of its first 3 s are tiered, or the lag exceeds its limit. |
+| `shift_clocks`, `shift_all_clocks` | A minority of wall clocks, or all as the last fault, are 14 to 59 days ahead or behind, sometimes across a restart. A Java agent shifts `Instant.now()` in Lodestar's classes. |
+| `confirm_disk` | One node is down, and the others reboot. After `node confirm-disk`, they must serve and tier without it. |
+| `lose_node` | The same, but the node is declared lost and replaced, once per run. That starts epochs and must lose no write. |
+
+A run injects each selected fault at least once, even if that takes longer than `--seconds`.
+One machine cannot drop unsynced writes or packets. Use `record` on separate machines for those, with a
+[blob store that survives a power loss](../docs/operations/history.md#the-blob-store).
+
+### Results
+
+No run in the following two tables had a violation; one setup exceeds the lag. The `local` runs are of commit `55e3ce0`, with all faults and `--seconds 400 --rate 1000`, each on a virtual machine with 8 cores.
+The `record` runs are of `dfb9350`, with `--rate 800`, `tiering.interval=2s`, and a virtual machine with 4 cores for each pair of nodes from two clusters.
+
+| Run | Columns | Write attempts | Lookups | Changes read | Scans | Late calls | Highest lag |
+|---|---|---|---|---|---|---|---|
+| `local --seed 25` | 8 | 539,000 | 510,000 | 2,109,000 | 473 | 53 | 17 s |
+| `local --seed 28` | 69 | 520,000 | 496,000 | 1,975,000 | 437 | 50 | 12 s |
+| `local --seed 22 --nodes 5` | 9 | 537,000 | 545,000 | 2,266,000 | 480 | 70 | 20 s |
+| `local --seed 27 --nodes 5 --replicas 5` | 10 | 558,000 | 532,000 | 2,375,000 | 647 | 78 | 11 s |
+| `record`, links, 3 nodes | 11 | 580,000 | 591,000 | 2,321,000 | 427 | 91 | 32 s |
+| `record`, links, 5 nodes, 5 replicas | 85 | 568,000 | 582,000 | 2,339,000 | 398 | 99 | 39 s |
+| `record`, power, 3 nodes | 73 | 324,000 | 310,000 | 1,153,000 | 67 | 37 | 112 s |
+| `record`, power, 5 nodes | 9 | 368,000 | 338,000 | 1,417,000 | 209 | 35 | 144 s |
+
+- **Links, 530 s:** six links dropped all packets for 60 s each: those among the controller's three nodes, and theirs to the blob store. Then each of those
+  nodes' clocks in turn was 21 to 45 days wrong, one across a power loss.
+- **Power, 410 s:** one node lost power, and then all did four times: with the blob store, during that recovery, before `node confirm-disk`, and before
+  `node remove --lost`. All clocks, the blob store's too, were 30 days ahead and then behind. The lag includes the outages.
+
+The blob store was one MinIO server with `MINIO_FS_OSYNC=on`, without which it loses acknowledged uploads.
+
+#### Shards, TLS and repeated power losses
+
+These `record` runs are of `997ad91`. Five virtual machines with 4 cores each ran one node of three clusters, with `tiering.interval=2s`, the same blob store, and `--rate 800`, or 1,500 in the first row.
+
+| Run | Columns | Write attempts | Lookups | Changes read | Scans | Late calls | Highest lag |
+|---|---|---|---|---|---|---|---|
+| Mixed, 5 nodes, 5 replicas, 4 shards | 10 | 734,000 | 706,000 | 2,746,000 | 271 | 55 | 103 s |
+| Mixed, 5 nodes, 3 shards | 72 | 429,000 | 422,000 | 1,729,000 | 173 | 53 | 94 s |
+| Mixed, 3 nodes, 2 shards, 2 MiB of retained WAL | 11 | 392,000 | 363,000 | 1,455,000 | 257 | 42 | 144 s |
+| Power, 5 nodes, 5 replicas, 4 shards, TLS | 11 | 252,000 | 215,000 | 880,000 | 88 | 0 | 122 s |
+| The same without TLS | 11 | 282,000 | 266,000 | 1,143,000 | 134 | 23 | 101 s |
+
+- **Mixed, 520 s:** five partitions, one of them one-way and one without a majority; a pause, a slow disk and 10% packet loss. Two single nodes lost power, and all did four times: during a partition,
+  with the blob store, and twice during that recovery. Some restarts had no witnesses.
+- **Power, 340 s:** one node lost power, and then all did three times, the last during recovery. After a restart, nodes were ready in 40 to 62 s with TLS, and in 14 to 37 s without.
+
+#### Too little CPU time
+
+With 2 cores for those three nodes, the power runs violate `HISTORY_LAG`, with or without TLS: the lag reaches 387 s, outages included. Links miss their timeout of 1 s, so the controller's leader changes
+every few seconds until the load ends. No other promise was violated. These runs precede the [growing timeout](bugs/controller-elections-stall-history.md). [The journal](#tls-on-machines-without-spare-cpu-time) has the runs.
+
+### Soak
+
+Commit `e167cce` passed 30 minutes at 100,000 writes/s, 20,000 lookups/s and 40 readers: no violation, no failed request and no exit. After a restart, `audit` found no difference.
+
+```sh
+bin/lodestar bench workloads/soak-local.yaml --dir /tmp/soak --keep --report soak.json   # Needs 45 GB of disk.
+```
+
+Three nodes with 6 GiB of heap and the generator shared one 32-core machine with much other work. Eleven faults killed, stopped, paused, wiped or restored a node, or stopped the blob store, for 10 to 30 s.
+
+| Highest value | Minutes 0 to 10 | 10 to 20 | 20 to 30 |
+|---|---|---|---|
+| Resident memory of a server, GiB | 6.5 | 6.6 | 6.6 |
+| Its threads | 153 | 146 | 91 |
+| Its descriptors | 580 | 594 | 605 |
+| Growth of the shared disk, GiB | 28 | 42 | 42 |
+| History lag, s | 77 | 88 | 68 |
+
+One node ran throughout. The disk's step in the second period includes the 7 GiB that `restore_disk` copies. Each data directory ended at about 5 GiB.
+
+Latency is no criterion of the soak. The machine's load average was about 90, the write p99 5.2 s, and the longest stall 17 s.
+For separate machines, run `workloads/soak.yaml` with `--server`, and inject the faults yourself; [the journal](soak.md) has such runs and their settings.
+
+### Not covered
+
+- TLS with partitions or late calls, tokens, Flink, the Iceberg catalog, `import`, `pollBatches`, and the failover times
+- Keys of one column, and extreme values such as NaN
+- A loss of a majority; positions of a lost epoch, and saved positions on the command line
+- Whether a repeated idempotency key could have had a result instead of an unknown outcome
+- A restore of a live table or as of a time; a late `table set` or drain
+- Full disks, and a blob store that loses objects or has several endpoints
+- Steps and bursts of load, and rates above 2,000 writes/s

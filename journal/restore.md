@@ -52,3 +52,36 @@ The simulated store fails a run as soon as a node deletes a file that any table'
 | Stored results are ignored | `compactionKeepsItsFinishedFilesThroughElection` |
 
 The first three share a symptom, so that run does not show that each is caught alone.
+
+## Details in release 0.4.0
+
+### Progress
+
+| `state` in `list-restores` | Meaning |
+|---|---|
+| `preparing` | The metadata, the newest bases and the changes after them are being copied, on all nodes and without a rate limit. Then the table is created, and its replicas fill their indexes. `error` says why an attempt failed; it is repeated. |
+| `serving` | The table works, with all of its history. It *borrows* the older files from the source's directory, and copies them on a quarter of the nodes, at 64 MiB/s on a storage node. `error` says why a copy failed; it is repeated. |
+| `dropped` | The table was dropped while it borrowed files. Nothing is copied, and its pin stays until it is purged. |
+| Not listed | The table owns every file. Each copy was read back and verified. |
+
+A restore continues through elections, restarts and outages of the blob store, and without its client. Only the tasks in progress are repeated. It waits for
+nodes that are down, drained or removed, and for a store that refuses writes; `node list` then warns. After a [declared loss](../docs/concepts/fault-model.md#declaring-a-node-lost) of the controller's
+majority, a restore without a table starts again under another UUID.
+
+Until its table exists, only these end a restore, and its copy is then purged:
+
+- `table purge UUID --yes`, with the UUID from `list-restores`
+- Another call creates a table with its name
+- A missing or damaged object of the source
+
+In the last two cases the copy of a source that was purged meanwhile is kept: as a dropped table that the error names or, if it lacks metadata, as a restore that is retried.
+
+A restore **pins** its source. Collection, retention and a purge then keep its files until one plan lifetime after the last one is copied.
+A purge still takes effect at once otherwise: the table can no longer be listed or restored.
+
+The pin on another cluster's table is the object `tables/UUID/pins/ID`, so the restoring cluster must be allowed to write there.
+
+| Gone for good | Delete yourself |
+|---|---|
+| The source's cluster | Its `tables/UUID/` and `names/NAME/UUID`, **once the restore is complete**. Its cuts in `tables/CLUSTER_ID/` go with its last table. |
+| The restoring cluster, before its pin ended | The pin. The log of the source's controller names it while it holds up a purge. |

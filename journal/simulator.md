@@ -250,3 +250,48 @@ The seeds 72000932 and 72002935 failed on commit `9b473260`, because the last re
 The restore waited for a third active node, as it should, although its message does not mention the drain. The run now cancels the drains in that case, as an operator would, and the restore must still complete. Both seeds pass with that change alone.
 A reviewer (a model) agreed that the test was wrong, and noted that a wrongly accepted drain can no longer show as this timeout; `RebalancingIT` checks that refusal.
 Seed 80002146 failed in the same way on `707d6a1c`, for a restore under a reused name. The run now cancels the drains before that wait too, and the seed passes with that change.
+
+## Details in release 0.4.0
+
+### Seeds and checkers
+
+The simulator runs the production servers and clients on one thread, with simulated time, network,
+disks and blob store. One seed decides the cluster (3 to 7 nodes), its settings, the table's schema, the load and the
+faults, so a run can be repeated exactly on the same commit.
+
+```sh
+bin/simulate 1234           # one seed, with a log that shows the simulated time and the host
+bin/simulate 0 10000        # seeds 0 to 9,999 on all cores; prints each seed that fails
+bin/simulate 0 10000 4      # the same on 4 threads
+```
+
+A run injects some of the [kinds of fault](../lodestar-testkit/src/main/java/io/lodestar/testkit/simulation/fault/FaultKind.java)
+for up to 20 s. Before that, about one run in four loses two nodes permanently, in seeds that end in 72 to 79 while replicas move,
+and seeds that end in 80 to 83 fill several disks. Seeds from 100 on that end in 04 to 11 first replace voters, and copy indexes slowly. Of those seeds, the ones that end in 18 to 23 stall single connections, 26 to 28 pause clients, 29 to 31 leave no space for merges, and 84 to 86 fill disks under frequent controller snapshots. Seeds that end in 40 to 47 reuse a table name, with late administration calls. From 20,000,000 on, every third seed adds bursts of requests with timeouts from 1 ms to 4 s. After the faults end, the
+From 30,000,000 on, most seeds have readers that use the replicas in their rack. From 35,000,000 to 39,999,999, half of them also pause single shards and network threads.
+cluster must become healthy, accept writes, deliver every change to every reader and publish it in
+history. These checkers then read what the clients recorded:
+
+| Checker | Checks |
+|---|---|
+| `ChangelogChecker`, which the [promise check](../docs/reference/testing.md#the-promise-check) uses too | P1 to P6: each acknowledged write is in the changelog at its offset, once and whole, and no refused one is; readers agree, and before-images chain; history as of random offsets equals the replay; each bucket's writes, failed conditions, lookups and stream deliveries are linearizable |
+| `IndexChecker` | P2: each replica's index equals the replay |
+| `ProjectionReader`, `DerivedColumns` | Random projections equal the full changes; every column of every row read matches its write |
+| `CutLinks` | P4: the lag stays bounded while one link is cut (seeds that end in 64 to 71) |
+| `TimeChecker` | Reads by time, retention and the history lag against the true time, with [clocks](../docs/operations/clocks.md) weeks wrong (seeds that end in 48 to 55) |
+| `BlobChecker` | P1, P4: no node deletes an object that the newest commit needs; each offset is in one file |
+| `IdempotencyChecker` | P5: a key repeated across moves, wipes and new epochs gets its result or an unknown outcome, and applies once (seeds that end in 56 to 63) |
+| `RestoreChain` | Every restore completes with its source's changes, and no node deletes a file that one borrows (seeds that end in 32 to 39) |
+| `TransactionChecker` | P7 and P8: a transaction applies whole and at most once, each guard holds at its own change, and no cut splits one, whether it is requested, published or restored. Stock plus orders is conserved, and every prepare ends without its client. Seeds from 40,000,000 to 49,999,999 run only this, and also lose and repeat its messages; those that end in 8 fill the WAL, and those that end in 9 lose two nodes. |
+| `VersionChecker` | No node of an old release receives or opens data of the new cluster version. Seeds from 70,000,000 to 79,999,999 move nodes between two releases under faults, and finalize the upgrade or roll it back. |
+| `NameReuseChecker` | A dropped table serves nothing, and its restore has every acknowledged write; no call, position or bare offset acts on a later table |
+
+Of seeds 15,000,000 to 15,029,999, all but two pass on commit `2a81079`, and those two pass now. The [journal](simulator.md) has every batch and the bugs that it found.
+`bin/test` runs about 150 fixed seeds, and scripted scenarios
+(`*ScenarioTest`). Two smaller models run many more schedules of replication alone, and take
+`-Dseed=N` or `-Dseeds=N`:
+
+```sh
+bin/test -pl lodestar-raft -am -Dtest=RandomizedRaftTest -Dseeds=100000
+bin/test -pl lodestar-testkit -am -Dtest=RandomizedReplicaHostTest -Dseeds=3000
+```

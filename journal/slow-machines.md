@@ -68,3 +68,19 @@ in one of three runs of 0.3.0, and in none of three runs now, alternately.
 
 With 0.3.0, one of 12 nodes was reported to lead up to 130 of 800 buckets for some seconds after a new table's first writes. Twice the even share would fit a handover for a "slow disk", but that is a guess.
 In three loads of new tables on 0.3.0 and three on this version, polled twice a second, no node led more than 67.
+
+## Details in release 0.4.0
+
+### Slow nodes
+
+A node that keeps pausing, lacks CPU time or has a slow network is judged by its peers. Each shard averages the round trips of its heartbeats to each peer, second by second.
+It finds a peer slow if, in each of the last three periods of 4 s, one second's mean exceeded both `balance.slow-node-delay` (10 ms) and four times that of its other peers.
+A single stall and a slowdown of all nodes therefore move nothing. A cluster needs three running nodes to judge one.
+
+Once most peers of one of its shards agree, which takes 9 to 13 s, the node hands over its buckets and the controller's leadership. It keeps its replicas. `lodestar node list`,
+the status page and `lodestar_node_slow` name it. After 12 s without a slow second, it regains its buckets as a returning node does.
+If it is slow again within ten minutes, two slow seconds suffice, and it counts as slow for at least a minute. That time doubles with each relapse, up to eight minutes.
+
+In a cluster that is larger than its peers, those would carry all of its load. So once it has been slow for 20 s, or again within ten minutes, the controller spreads the leaders evenly over the other nodes. It undoes that 30 s after the node was last slow.
+
+A shard also hands over within 3 s if its WAL syncs take over 6 ms and four times as long as those of its peers. Syncs that a stall of the whole process explains do not count.

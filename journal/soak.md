@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the promise check run for minutes at a low rate. Neither shows a slow leak, a full disk, or readers that never catch up.
-The soak runs one node's share of the fleet's load with a fault every 100 s. [The current figures](../docs/reference/promise-check.md#soak) are in the docs.
+The soak runs one node's share of the fleet's load with a fault every 100 s. [The current figures](promise-check.md#soak) are in the docs.
 
 | Attempt | Commit | Outcome |
 |---|---|---|

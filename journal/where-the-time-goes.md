@@ -4,7 +4,7 @@ The job is sustained, so it has no finishing time. Its limit is a rate, and its 
 
 ## Sixty machines, release 0.4.0
 
-The profile `memory` of [the fleet scripts](../docs/operations/fleet-benchmark.md), with `shards.pinned=false`: 60 servers and 64 generators of 4 cores, MinIO with fsync on 20 machines, and 60 million keys. The controller's leader was cut off at 45 s, and repaired from 67 s.
+The profile `memory` of [the fleet scripts](../docs/reference/fleet-benchmark.md), with `shards.pinned=false`: 60 servers and 64 generators of 4 cores, MinIO with fsync on 20 machines, and 60 million keys. The controller's leader was cut off at 45 s, and repaired from 67 s.
 No request failed, and no promise was violated. The hosts were very noisy and the generator late, so the latencies are formally invalid. [The other runs of that hour](fleet-runs.md#the-hosts) include two that failed.
 
 **The limit** for lookups is the same traffic between servers that do no work: 28 ms at p50 before the run, 54 after it, and over 500 ms at p99.

@@ -1,5 +1,5 @@
 # The reference workload for 60 servers, with 200 replicas on each. Run it on 64 machines of 4 cores
-# (--processes), so that the cold readers have their own. See docs/operations/fleet-benchmark.md.
+# (--processes), so that the cold readers have their own. See docs/reference/fleet-benchmark.md.
 extends: memory.yaml
 name: fleet
 warmup: 1m

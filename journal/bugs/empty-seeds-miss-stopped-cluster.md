@@ -15,7 +15,7 @@ If the seeds also cannot read `members/`, they wait for only 2 s. Seeds that wer
 
 **Attempt.** It asks them repeatedly for 10 s, which covers a short partition, and logs a warning when it gives up.
 
-**Why it is open.** The [restore from the blob store](../../docs/operations/runbook.md#restore-from-the-blob-store) on the same addresses has the same inputs: empty seeds, the old `members/`, and old nodes that stay off. It must create a cluster.
+**Why it is open.** The [restore from the blob store](../../docs/operations/restore.md#restore-from-the-blob-store) on the same addresses has the same inputs: empty seeds, the old `members/`, and old nodes that stay off. It must create a cluster.
 An unlimited wait, as for a sole seed, would close the case with a readable store. It was not adopted, since such a restore would then stall until the operator deletes `members/CLUSTER_ID`, even for the record of a node that was removed long ago.
 Without a readable store, the inputs equal those of a first start, as for [a sole seed](sole-seed-creates-second-cluster.md).
 

@@ -12,7 +12,7 @@ The rest of this file describes release 0.3.0.
 
 **Partial fix.** `SinkGroup` passes the rows of all such sinks to one writer, which keeps each statement's row of a key in keyed state. The other writers get no rows.
 
-**What remains.** The cases in which [the manual](../../docs/guides/flink.md#statement-sets) says that writers stay separate. The main one is a savepoint of an earlier release: the shared writer changes the generated operator ids, so that job keeps its plan.
+**What remains.** The cases in which [the manual](../../docs/reference/flink.md#details-of-the-plan-checks) says that writers stay separate. The main one is a savepoint of an earlier release: the shared writer changes the generated operator ids, so that job keeps its plan.
 Statements with different columns would need a column mask in each buffer. Their intent is also ambiguous: where one adds columns to the other's rows, the delete of the whole row is expected, so failing at a shared key would stop correct jobs.
 
 **Other attempts.** All were rejected by reading.

@@ -12,4 +12,4 @@ Status: reclassified as inherent.
 
 ## Outcome
 
-Any design must read an outdated range from a peer again, which [the manual](../../docs/operations/rebuild.md) now states. `RebuildTest.copiesStagedRangeAgainAfterLogCutWhileBlobStoreIsDown` tests that the copy completes with the right rows.
+Any design must read an outdated range from a peer again, which [the manual](../../docs/operations/cluster.md#rebuilding-an-index) now states. `RebuildTest.copiesStagedRangeAgainAfterLogCutWhileBlobStoreIsDown` tests that the copy completes with the right rows.

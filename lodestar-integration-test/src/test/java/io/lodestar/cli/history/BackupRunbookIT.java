@@ -89,7 +89,7 @@ class BackupRunbookIT {
 
   /** No cluster runs, so the shell command {@code listingEffect} replaces the runbook's listing. */
   private void runBackup(String listingEffect) throws IOException, InterruptedException {
-    String runbook = Files.readString(Path.of("../docs/operations/runbook.md"));
+    String runbook = Files.readString(Path.of("../docs/operations/restore.md"));
     int start = runbook.indexOf("## Back up the blob store");
     String script =
         Pattern.compile("(?s)```sh(.*?)```")

@@ -113,7 +113,7 @@ public final class Settings {
           "worker",
           SettingType.BOOLEAN,
           "false",
-          "Whether the node only runs history tasks and stores no replicas. Fixed when the node joins.");
+          "Whether the node only runs history tasks and stores no replicas. It is fixed when the node joins.");
 
   public static final Setting<Integer> SHARD_COUNT =
       defineComputed(
@@ -126,7 +126,7 @@ public final class Settings {
             // journal/packet-rate.md.
             return coreCount < 4 ? 1 : Math.clamp(coreCount / 4, 2, 8);
           },
-          "The number of event loops that own replicas. Up to half the cores raise a small cluster's peak rate; fewer save packets in a large one. Fixed when the node joins.");
+          "The number of threads that run replicas; see [Sizing](../operations/sizing.md#cores). It is fixed when the node joins.");
 
   public static final Setting<Integer> NETWORK_THREAD_COUNT =
       defineComputed(
@@ -137,7 +137,7 @@ public final class Settings {
             int coreCount = config.getMachine().coreCount();
             return coreCount < 4 ? 0 : Math.clamp(coreCount / 8, 1, 8);
           },
-          "The number of event loops that own the clients' connections and answer lookups from memory. With 0, the shards' loops do that too.");
+          "The number of threads that serve the connections of clients and answer lookups from memory. With 0, the shards do this work.");
 
   public static final Setting<Long> MEMORY_BUDGET =
       defineComputed(
@@ -150,14 +150,14 @@ public final class Settings {
             long heapBytes = config.getMachine().heapBytes();
             return Math.max(heapBytes / 4, heapBytes / 4 * 3 - (128 << 20));
           },
-          "The heap for the index, requests, caches and scans, which [share it by priority](../operations/deployment.md#memory).");
+          "The heap for the index, requests, caches and scans, which [share it by priority](metrics.md#memory-pools).");
 
   public static final Setting<Boolean> SHARDS_PINNED =
       define(
           "shards.pinned",
           SettingType.BOOLEAN,
           "true",
-          "Whether each shard and each network thread gets a core to itself, and background work runs only on idle cores until it is overdue. It needs Linux, no CPU quota, and a quarter of the cores left for other threads. Turn it off if the node shares its cores with other processes.");
+          "Whether each shard and each network thread gets a core to itself. Background work then runs only on idle cores until it is overdue. It needs Linux, no CPU quota, and a quarter of the cores left for other threads. Turn it off if the node shares its cores with other processes.");
 
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       define(
@@ -171,14 +171,14 @@ public final class Settings {
           "session.timeout",
           ofDuration("1s"),
           "10m",
-          "How long a bucket keeps the results of an idle client's writes, to answer its retries, and the result of an idempotency key after its creation.");
+          "How long a bucket keeps results for retries. It counts from a client's last write, or from the creation of an idempotency key.");
 
   public static final Setting<Duration> SLOW_REQUEST_LATENCY =
       define(
           "log.slow-request-latency",
           ofDuration("1ms"),
           "250ms",
-          "The time in a shard from which a traced write or lookup is logged with its stages.");
+          "A traced write or lookup that spends this long in a shard is logged with its stages.");
 
   // Security
 
@@ -244,7 +244,7 @@ public final class Settings {
           "controller.complete-nodes",
           ofInteger(1, 64),
           "16",
-          "The number of nodes that store the placement of all buckets, the controller's included. The others store that of their own buckets.");
+          "The number of nodes that store the placement of all buckets, including the nodes of the controller. The other nodes store only that of their own buckets.");
 
   public static final Setting<Integer> CONTROLLER_SNAPSHOT_ENTRIES =
       define(
@@ -272,14 +272,14 @@ public final class Settings {
           "balance.leader-ramp",
           ofDuration("0"),
           "50s",
-          "The further time over which a restarted node regains its buckets under load, a few at first, while it compiles its code. A node that leads no fewer buckets than the current leader waits for all of it.");
+          "The further time over which a restarted node gradually regains its buckets under load, while its JVM warms up.");
 
   public static final Setting<Duration> SLOW_NODE_DELAY =
       define(
           "balance.slow-node-delay",
           ofDuration("1ms"),
           "10ms",
-          "The mean round trip below which this node never finds a peer [slow](../operations/cluster.md#slow-nodes). Raise it if some nodes are that far from the others.");
+          "A peer whose mean round trip is below this never counts as [slow](../operations/cluster.md#slow-nodes). Raise it if some nodes are that far from the others.");
 
   // WAL
 
@@ -362,14 +362,14 @@ public final class Settings {
           ofSize("64KiB"),
           "unlimited",
           config -> Long.MAX_VALUE,
-          "A limit on the bytes per second with which a node copies rows from peers and history, and separately to peers. Without it, copies take what the disk and the network leave.");
+          "The bytes per second that a node receives for rebuilding indexes, and separately those that it sends. Without a limit, rebuilds use the spare capacity of the disk and the network.");
 
   public static final Setting<Integer> PEER_COPY_ROWS =
       define(
           "index.peer-copy-rows",
           ofInteger(0, Integer.MAX_VALUE),
           "100000",
-          "An index is copied from peers if its rebuild would read at least this many rows from cold history.");
+          "An index with at least this many rows to load is copied from peers instead of history.");
 
   // Audit
 
@@ -416,7 +416,7 @@ public final class Settings {
           "tiering.interval",
           ofDuration("10ms").withMapper(Settings::capTieringInterval),
           "30s",
-          "The longest time for which committed changes wait to be written to the blob store. At most 90 s is used, which keeps the lag of history within five minutes. On a node that leads over 600 tables with changes, those with under 1 MiB wait for up to 180 s.");
+          "The longest time for which committed changes wait to be written to the blob store. A value above 90 s acts as 90 s, which keeps the lag of history within five minutes. With [many tables](../operations/history.md#many-tables), small ones wait longer.");
 
   public static final Setting<Long> TIERING_SIZE =
       define(
@@ -424,7 +424,7 @@ public final class Settings {
           ofSize("4KiB"),
           "256MiB",
           "The uncompressed size of a table's changes at which a node writes them before"
-              + " `tiering.interval` has passed. At most a 16th of `wal.max-size` is used.");
+              + " `tiering.interval` has passed. It is capped at a 16th of `wal.max-size`.");
 
   public static final Setting<Integer> TIERING_THREADS =
       defineComputed(
@@ -446,7 +446,7 @@ public final class Settings {
           ofDuration("1s"),
           "1h",
           "How long superseded files stay readable. A query through the Iceberg catalog must end"
-              + " within this time. ");
+              + " within this time.");
 
   public static final Setting<Duration> HISTORY_DROP_RETENTION =
       define(
@@ -474,15 +474,14 @@ public final class Settings {
           "history.base-interval",
           ofDuration("10ms"),
           "1h",
-          "The age at which the base of a changed bucket is replaced, for each 50,000 of its rows. Above a million rows, only changes and the retention replace a base.");
+          "How long a changed bucket keeps its base, for each 50,000 of its rows. It does not apply to a bucket with over a million rows.");
 
   public static final Setting<Integer> HISTORY_BASE_MIN_CHANGES =
       define(
           "history.base-min-changes",
           ofInteger(1, Integer.MAX_VALUE),
           "1000000",
-          "A bucket gets a new base early, once its changes since the last one are 1 to 1.5 times"
-              + " the greater of this number and its row count, and at least as large as its base.");
+          "The least number of changes for which a bucket gets a new base before `history.base-interval`. The changes must also exceed its base in rows and in bytes.");
 
   public static final Setting<String> S3_ENDPOINT =
       define(

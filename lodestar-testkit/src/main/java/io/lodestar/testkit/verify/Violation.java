@@ -2,7 +2,7 @@ package io.lodestar.testkit.verify;
 
 /** A part of a recording that contradicts a promise. */
 public record Violation(Rule rule, String description) {
-  /** What is checked; docs/reference/promise-check.md maps each rule to the promises. */
+  /** What is checked; journal/promise-check.md maps each rule to the promises. */
   public enum Rule {
     LOST_WRITE,
     UNEXPLAINED_CHANGE,
