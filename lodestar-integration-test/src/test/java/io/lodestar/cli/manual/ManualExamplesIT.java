@@ -45,24 +45,6 @@ class ManualExamplesIT {
           "-XX:+UseSerialGC",
           "-XX:TieredStopAtLevel=1",
           "--enable-native-access=ALL-UNNAMED");
-  private static final String JAVA_TEMPLATE =
-      """
-      import module java.base;
-      import io.lodestar.client.*;
-      import io.lodestar.client.history.*;
-      import io.lodestar.client.stream.*;
-      import io.lodestar.core.change.ChangeType;
-      import io.lodestar.core.protocol.Priority;
-      import io.lodestar.core.schema.*;
-      import io.lodestar.core.stream.ChangeCursor;
-
-      Lodestar client = Lodestar.connectToCluster("localhost:7400");
-
-      void main() throws Exception {
-        %s
-        System.exit(0);
-      }
-      """;
 
   @TempDir static Path directory;
   private static ProcessCluster cluster;
@@ -116,26 +98,50 @@ class ManualExamplesIT {
     Path workingDirectory = Files.createTempDirectory(directory, page.getFileName().toString());
     List<ManualExample> shellExamples = ManualExample.readExamples(page, "sh");
     if (!shellExamples.isEmpty()) {
-      String script =
-          """
-          set -euo pipefail
-          lodestar() { %s %s "$@"; }
-          curl() { command curl --silent --show-error --fail-with-body --noproxy '*' "$@"; }
-          %s"""
-              .formatted(
-                  String.join(" ", JAVA_COMMAND),
-                  Main.class.getName(),
-                  joinExamples(shellExamples, "echo '%s'\n"));
+      String script = createShellScript(shellExamples);
       Path file = workingDirectory.resolve("examples.sh");
       compareOutput(page, shellExamples, runProgram(page, List.of("bash"), file, script));
     }
     List<ManualExample> javaExamples = ManualExample.readExamples(page, "java");
     if (!javaExamples.isEmpty()) {
-      String source = JAVA_TEMPLATE.formatted(joinExamples(javaExamples, "IO.println(\"%s\");\n"));
+      String source = createJavaProgram(javaExamples);
       Path file = workingDirectory.resolve("Examples.java");
       compareOutput(page, javaExamples, runProgram(page, JAVA_COMMAND, file, source));
     }
     return shellExamples.size() + javaExamples.size();
+  }
+
+  private static String createShellScript(List<ManualExample> examples) {
+    return """
+          set -euo pipefail
+          lodestar() { %s %s "$@"; }
+          curl() { command curl --silent --show-error --fail-with-body --noproxy '*' "$@"; }
+          %s"""
+        .formatted(
+            String.join(" ", JAVA_COMMAND),
+            Main.class.getName(),
+            joinExamples(examples, "echo '%s'\n"));
+  }
+
+  private static String createJavaProgram(List<ManualExample> examples) {
+    return """
+      import module java.base;
+      import io.lodestar.client.*;
+      import io.lodestar.client.history.*;
+      import io.lodestar.client.stream.*;
+      import io.lodestar.core.change.ChangeType;
+      import io.lodestar.core.protocol.Priority;
+      import io.lodestar.core.schema.*;
+      import io.lodestar.core.stream.ChangeCursor;
+
+      Lodestar client = Lodestar.connectToCluster("localhost:7400");
+
+      void main() throws Exception {
+        %s
+        System.exit(0);
+      }
+      """
+        .formatted(joinExamples(examples, "IO.println(\"%s\");\n"));
   }
 
   private static String joinExamples(List<ManualExample> examples, String printStatement) {
