@@ -46,3 +46,17 @@ and no follower was ready to take over. Such a leader now applies up to 256 KiB 
 ## A new leader with a backlog
 
 A new leader used to tier nothing until its term's first entry had committed, and the controller's snapshots could use up its reserve. Both are [fixed](bugs/full-disks-block-new-leader.md).
+
+## Details in release 0.4.0
+
+### The WAL's free space
+
+The WAL must write before it can start or free a segment. `reserve` holds space for that: two segments, or 1 MiB while the WAL is below an eighth of a
+segment. A failed write shortens the file by just its own length, and a process leaves an eighth for the next start.
+If the file cannot be opened or written although the disk has room, `replacement-reserve` replaces it, and vice versa.
+
+| Free space, in segments | Effect |
+|---|---|
+| Below 8 | Buckets cut all that is tiered |
+| Below 4, counting spare files | Writes are refused |
+| Below 1, or the reserve has been used and cannot be refilled | Followers append only what a new leader needs to start its term and its epoch, until half a segment of the reserve is left. Only segments that are at most an eighth live are copied. |

@@ -111,3 +111,76 @@ exceeds `wal.retained-size`. A leader keeps three times as much for a follower t
 The index has its own offset. When that is behind the log's start, after a long outage or a lost disk,
 the replica replicates and votes at once, and fills its index from cold history or [its peers](../docs/operations/cluster.md#rebuilding-an-index) meanwhile. Until
 then it hands leadership to a ready replica.
+
+## Details in release 0.4.0
+
+### Structure
+
+| Layer | Holds | Cost of a lookup |
+|---|---|---|
+| Row cache | Unflushed rows, and flushed or read rows until they are evicted | Two memory accesses, on the event loop |
+| Filters | 10 bits per row of a bucket's large runs, and 16 or 24 of its small ones, as far as memory allows | One memory access per run, on the event loop |
+| Runs | Immutable sorted rows, per bucket | About one read of 4 KiB: from the event loop with direct I/O, and otherwise on an I/O thread |
+
+The index's pools of the [memory budget](../docs/reference/metrics.md#memory-pools) are divided evenly among the shards:
+
+| Use | Size |
+|---|---|
+| Block indexes | About 1.2 bytes per block, and up to 6 if bucket keys fill a few blocks each. The largest runs lose pages first, and a lookup then takes one more read. Each symbol table takes 32 KiB of this pool. |
+| Filters | As built, or folded to as few as 2.4 bits per row. Those that save the fewest reads per byte shrink first. |
+| Row cache, write buffers included | The rest, at most 48 GiB. A row takes its length plus about 50 bytes. Rows stay cached while they fill less than 3/4 of this. |
+| Write buffer | 1/3 of the row cache, at most 2 GiB. A second one fills during a flush; when that is full too, writes wait. |
+
+If `index.memory` is set, the row cache takes at most 7/8 of it. Block indexes and filters together take at most another quarter, and the block indexes half of that.
+
+A flush starts when the write buffer is full, after writes as long as the row cache (at most 3 GiB), when the WAL
+needs it, and at shutdown. It stores the rows of all changed buckets atomically with each bucket's state (log
+position and sessions). A restart replays the WAL after that position. It reads only each run's
+directory, and then serves requests while it loads the block indexes and the filters, the smallest first. Until then, it leads only where no other replica is ready. If the decoded rows are at most four times
+the size of the row cache, it loads those too. Followers keep the same block indexes and filters as leaders, so a failover loads nothing.
+
+A bucket is **resident** while all its rows are cached. The cache is a log whose oldest records are
+copied forward or evicted. Those of a resident bucket go into the write buffer at every second copy, so that a flush stores them again.
+
+| | Resident bucket | Other buckets |
+|---|---|---|
+| Lookup of an absent key | The row cache alone | Filters, and a read after a false positive |
+| Old runs | Deleted once later flushes hold all their current rows | Merged |
+| Flushes and merges | Bypass the page cache, if all their buckets are resident | Use it, unless the shard uses direct I/O |
+
+A bucket stops being resident at the first eviction of one of its rows, until it is loaded after a restart.
+
+Only a leader reads its rows. A follower's rows of a bucket that is not resident are therefore evicted before all others, once they are flushed.
+So is a row that was read for a write, whose put replaces it.
+
+### Merges
+
+Runs are listed newest first. They are merged by these rules, in which sizes are those of the decoded rows:
+
+| Condition | Merge |
+|---|---|
+| The newer runs reach about 100% of the oldest, or 25% if that has 1 GiB or more | All runs; tombstones are dropped |
+| Eight consecutive runs have a similar size | Those runs |
+| Scans of bucket keys have skipped as many tombstones as the bucket has rows and the shard has unflushed rows, and at least 100,000 | All runs, after a flush |
+| Less than a quarter of a shared file is live | Its runs are rewritten |
+| A run has an earlier format, and no other rule applies | All runs |
+
+A resident bucket merges all runs only when they exceed eight times its rows (1.5 times while the free space is below twice the shard's runs), and similar runs only when it has more than 48, or
+when they average under 64 KiB.
+
+A merge starts only if it fits in half of the free disk space; otherwise a smaller one is chosen. Flushes and merges [share the disk](../docs/concepts/architecture.md#the-disk) with all other work.
+
+### Backpressure
+
+| Condition | Writes are admitted |
+|---|---|
+| The next write buffer is half full during a flush | As the flush advances, so that the buffer is full when it ends |
+| A bucket has more than 96 runs, and a merge can run | As merges advance: up to 4 bytes per merged byte, and half of that for each 4 further runs |
+
+### Reads
+
+A shard uses direct I/O once its files exceed its share of the memory outside the heap, or of `index.memory`. `index.direct-io` overrides that.
+
+With direct I/O on Linux, the shard's loop submits reads through asynchronous I/O, and an `eventfd` in its epoll set signals their completion. Searches of the same block share one read.
+A shard has up to 64 reads of lookups in progress. It has 32 of writes, and submits fewer than 16 at once only when the earlier ones are complete. Rounds with such reads are up to 3 ms apart, which collects larger batches.
+A search moves to an I/O thread, beyond those limits, if its blocks exceed 24 KiB, the kernel would block, or the read fails.

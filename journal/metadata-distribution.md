@@ -49,3 +49,18 @@ their leaders about 15 s after the first was committed, and the leader sent 1 to
 A node's address is its identity, so a node with a new disk needs neither an id in its settings nor a controller majority: any seed's copy of the
 metadata names it. A cluster is created only when every seed says that it belongs to none. With a single seed that protects nothing; a marker in the blob
 store would, but it would also block the new cluster that a restore needs.
+
+## Details in release 0.4.0
+
+### The nodes' heartbeats
+
+Each node keeps one `controller.heartbeat` call outstanding. It carries the node's metadata version and the changes to the set of buckets that it leads, at most 50,000 at a time.
+The leader answers as soon as it has a delta, or else after the interval: 1 s, and 2 ms per node above 500 nodes. A node counts as down after three
+intervals. Two heartbeats of a partial node are at least 1 ms per node apart. While no leader answers, a node exchanges metadata with a random other node instead, and a complete node also every 2 s with each replica of the controller.
+A complete report, as to a new leader, is answered at once, and its timeout grows by 10 ms per node.
+
+If no controller node answers a ping within a fifth of the interval, the node repeats it through one member after another, with `controller.relay`.
+All its calls to the leader then take that route, until a direct ping succeeds.
+
+A report's `service` lists the led buckets that refuse writes or are not ready, and the tables whose history is overdue.
+Each led bucket's report has its `dropPhase`, whether it is `serving`, and its `rowCount` and `requestsPerSecond` (-1 until known), which are sent again after a change of 25%.

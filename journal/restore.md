@@ -85,3 +85,19 @@ The pin on another cluster's table is the object `tables/UUID/pins/ID`, so the r
 |---|---|
 | The source's cluster | Its `tables/UUID/` and `names/NAME/UUID`, **once the restore is complete**. Its cuts in `tables/CLUSTER_ID/` go with its last table. |
 | The restoring cluster, before its pin ended | The pin. The log of the source's controller names it while it holds up a purge. |
+
+### The controller's state of restores
+
+Until a restore has its restore point, the controller records its request (`requests`), which a forced recovery discards.
+Until the table is created, it then records that point and the newest commit, and publishes each commit before its marker, as for a
+table. The first commits replay the source's segments and base pages with borrowed names. Later ones replace those files by copies: before the creation
+with the stamp 0, and afterwards as compactions. Until the creation, the definition in each head has the option `restore-linked`. While that is `false`, the head
+has only a part of the history, and is neither listed nor restored.
+
+A restore of another cluster's table writes its pin without a head, then reads the newest marker, and then writes the pin again with that head. Collection spares what the pins reach, and deletes nothing while one has no head. A purge reads the pins a plan lifetime after it has deleted the markers.
+
+A purge takes two entries in the controller's log: a request, which a forced recovery discards, and the purge itself once the request has committed.
+A forced recovery also reverts a drop or a shorter retention that is the last metadata edit in its log, unless the survivor knows that it committed. If the previous options are unknown, the retention becomes `forever`. If it undoes a purge, the table's `clusters/purges/UUID` is deleted.
+
+The controller's state has the request ids of the last 1,024 restores that ended with a purge of their copy (`endedRequestIds`), so that a later leader does not run them again.
+It also has the name of each restorable dropped table's final `head`, from which a lost marker is written again. After a drop by an earlier release or a forced recovery, the leader takes it from the store (`finalCommit`): that of the newest marker, or a later head that has more changes and all its objects. A damaged marker also gets a successor, whose head is a copy with the next sequence, under a name derived from the final head's.

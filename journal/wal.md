@@ -44,3 +44,12 @@ at 0.7 GB/s in a cold JVM and 2.2 GB/s in a warm one, from the page cache.
   heap. A bound from the WAL's size would be wrong, since compacted entries leave real gaps during
   replay. Copied entries now wait in a sorted map until replay ends. An invalid record stops the
   start instead of discarding its group: only a bug can write one, and then on every replica.
+
+## Details in release 0.4.0
+
+### Deletion
+
+Segments are removed oldest first, once the records that superseded theirs are synced. What a group
+still needs from the oldest segment is copied to the end when it is at most an eighth of a segment, or
+when the WAL holds four times more garbage than live data (a quarter, while it is full).
+Up to 64 freed files are kept for reuse; a WAL that starts no segment for 5 s, or whose disk is nearly full, keeps two.
