@@ -74,7 +74,7 @@ Only the mixed load's checker has been shown to fail on falsified records. The o
 | A quota holds, and changing it loses nothing | With TLS, a quota of 500/s against 79 short-lived clients; mixed load during six changes | `ead33aca` | Held; at most 4,463 requests of a kind in 10 s |
 | No refused transaction applies, and none applies twice, on starved nodes | Transfers against three nodes on one core, with kills and pauses, twice: 198,991 unknown outcomes and 256,024 refusals | `b6194096`, `76778a6b` | Held, so [the benchmark's report](bugs/bench-reports-unexplained-transaction-changes.md) was not reproduced. One killed process took over 45 s to exit. |
 | A node that keeps pausing costs no answer | Mixed load on five nodes, of which the controller's leader paused 380 times | `b6194096` | Held. Where its leaders went was not checked. |
-| P4's five minutes, on starved nodes | An existing simulator test with other seeds | `e90f3c47`, `ead33aca` | **[Broken, open](bugs/stalling-controller-exceeds-history-lag.md)** |
+| P4's five minutes, on starved nodes | An existing simulator test with other seeds | `e90f3c47`, `ead33aca` | **[Broken, since fixed](bugs/stalling-controller-exceeds-history-lag.md)** |
 
 | Run | Commit | Result |
 |---|---|---|

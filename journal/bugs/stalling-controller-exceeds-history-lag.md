@@ -1,6 +1,6 @@
 # After a restart, slow tasks and a stalling controller leader exceed history's lag
 
-Status: open.
+Status: fixed.
 
 - **Found by** a tester (a model), which ran `historyAdvancesWithoutSpareCpu` with other seeds. It is the remainder of [an earlier bug](controller-elections-stall-history.md).
 - **Trigger:** All nodes restart, each blocking task takes a second or more, and whichever node leads the controller pauses for 1.5 s in every 4 s.
@@ -13,5 +13,8 @@ Status: open.
 | The same, with `balance.slow-node-delay=1h` | 1 of 30 | 84 to 308 s |
 | 1.4 s, on `ead33acaa` | 8 of 16 | From 128 s; three seeds had not tiered the write after 20 minutes |
 
-- **Cause:** Not isolated. The controller had 27 leaders in one failing run, and each reads a table's history anew before it accepts files. Some of them hand over because their peers find them slow, but the third row shows that this is not the only reason.
-- **Test:** `ExhaustedResourceScenarioTest.historyAdvancesAfterRestartWithSlowerTasks` is expected to fail. The older test passes with its one seed, and any change of the schedules makes it fail with a probability of about 8%.
+- **Wrong guesses:** That each new leader's reading of the history was the cost, or the handovers of slow nodes.
+- **Cause:** The elections themselves took 10 to 20 s and 13 to 25 terms each, so the controller had a leader for a fifth of the time. A vote takes two syncs in a row, the candidate's and the voter's, but a pre-vote takes none. The timeout began at 200 to 400 ms, and each expiry won a pre-vote and started a new term before the last one's votes had left the disks. The buckets' elections had the same fault.
+- **Fix:** A replica neither times out nor answers pre-votes while its vote waits for a sync. An election then takes as long as its syncs, with no estimate of them. With tasks of 1.4 s, 24 seeds had lags of 52 to 148 s; before, 12 seeds had lags from 128 s, and 5 exceeded 300 s.
+- **Tests:** `ExhaustedResourceScenarioTest.historyAdvancesAfterRestartWithSlowerTasks` was an expected failure, and passes with its 20 seeds. `RaftScenarioTest.electionTakesOneTermAlthoughEachSyncOutlastsEveryTimeout` isolates the cause.
+- **Cost:** None was found. A replica that cannot store its vote could not have helped another candidate either.

@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pre-votes, votes and their timer, which runs only while no leader is known. Voters campaign in
  * the order of their rank, so that the first usually wins unopposed.
+ *
+ * <p>A replica neither times out nor answers pre-votes while its vote waits for a sync. A pre-vote
+ * needs no sync, so on slow disks each would start a new term before the last one's votes are sent.
  */
 final class Election {
   /** The delay for each rank. Two ticks are at least one full tick interval. */
   private static final int RANK_TICKS = 2;
 
-  /** Attempts slow down to let a slow disk store its vote, up to this factor. */
+  /** Attempts slow down to let the votes of slow voters arrive, up to this factor. */
   private static final int MAX_BACKOFF = 8;
 
   private final ReplicaState state;
@@ -97,12 +100,15 @@ final class Election {
   }
 
   void tick() {
-    if (--remainingTicks <= 0) {
+    if (!state.hasUnsyncedVote() && --remainingTicks <= 0) {
       startPreVote();
     }
   }
 
   void onPreVoteRequest(int candidateId, VoteRequest request) {
+    if (state.hasUnsyncedVote()) {
+      return;
+    }
     boolean hasLeader =
         state.leaderId == state.selfId
             || (state.leaderId != NodeInfo.NO_NODE

@@ -7,6 +7,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** The state that all roles share, and the tracking of which part of it is durable. */
 final class ReplicaState {
@@ -312,6 +313,12 @@ final class ReplicaState {
         queued -> queued.nodeId == nodeId && queued.message.getClass() == message.getClass());
     awaitingNextSync.add(new Envelope(nodeId, message));
     syncNeeded = true;
+  }
+
+  /** Returns true while a vote of this replica, for itself or another, waits for a sync. */
+  boolean hasUnsyncedVote() {
+    return Stream.concat(awaitingCurrentSync.stream(), awaitingNextSync.stream())
+        .anyMatch(queued -> queued.message instanceof Message.VoteResponse);
   }
 
   boolean needsSync() {

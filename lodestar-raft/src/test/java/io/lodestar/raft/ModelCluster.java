@@ -157,13 +157,19 @@ final class ModelCluster {
 
   /** Runs every node for {@code tickCount} ticks on a fast network that loses nothing. */
   void runTicks(int tickCount) {
+    runTicks(tickCount, /* advancesSyncs= */ true);
+  }
+
+  void runTicks(int tickCount, boolean advancesSyncs) {
     for (int tick = 0; tick < tickCount; tick++) {
       List<ModelNode> upNodes = nodes.stream().filter(ModelNode::isUp).toList();
       upNodes.forEach(this::exchangeHeartbeats);
       upNodes.forEach(ModelNode::tick);
       for (int step = 0; step < 6; step++) {
         upNodes.forEach(ModelNode::flush);
-        upNodes.forEach(ModelNode::advanceSync);
+        if (advancesSyncs) {
+          upNodes.forEach(ModelNode::advanceSync);
+        }
         List<Packet> batch = List.copyOf(packets);
         packets.clear();
         batch.forEach(this::deliver);

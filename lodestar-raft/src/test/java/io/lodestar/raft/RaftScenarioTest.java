@@ -33,6 +33,20 @@ class RaftScenarioTest extends RaftScenario {
   }
 
   @Test
+  void electionTakesOneTermAlthoughEachSyncOutlastsEveryTimeout() {
+    first.crash();
+
+    for (int step = 0; step < 8; step++) {
+      cluster.runTicks(200, /* advancesSyncs= */ false);
+      second.advanceSync();
+      third.advanceSync();
+    }
+
+    assertThat(cluster.findLeader()).isIn(second, third);
+    assertThat(second.raft.getTerm()).isEqualTo(2);
+  }
+
+  @Test
   void isolatedFollowerDoesNotDisturbLeader() {
     cluster.isolate(third.id);
     cluster.runTicks(100);

@@ -4,7 +4,6 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.metadata.GroupIds;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
@@ -18,6 +17,7 @@ import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,15 +102,12 @@ class ExhaustedResourceScenarioTest {
     checkHistoryAdvances(1, Duration.ofSeconds(1), restartsFirst);
   }
 
-  /** About half of the seeds fail, so no change of the schedules makes all 20 pass. */
   @Test
-  @ExpectedFailure(
-      bug = "stalling-controller-exceeds-history-lag",
-      symptom = "replicas with the write tiered after five minutes")
   void historyAdvancesAfterRestartWithSlowerTasks() {
-    for (int seed = 1; seed <= 20; seed++) {
-      checkHistoryAdvances(seed, Duration.ofMillis(1400), /* restartsFirst= */ true);
-    }
+    IntStream.rangeClosed(1, 20)
+        .parallel()
+        .forEach(
+            seed -> checkHistoryAdvances(seed, Duration.ofMillis(1400), /* restartsFirst= */ true));
   }
 
   @Test
