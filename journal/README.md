@@ -1,6 +1,6 @@
 # The journal
 
-Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the product as it was at that time; the [manual](../README.md#documentation) describes it today.
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the product as it was at that time; the [manual](../docs/README.md) describes it today.
 [`bugs/`](bugs) has one file for each bug, and the [known issues](../docs/reference/known-issues.md) list the open ones.
 
 ## Speed and measurement

@@ -20,6 +20,8 @@ import org.commonmark.parser.Parser;
 import org.commonmark.renderer.text.TextContentRenderer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The release has a subset of the repository's files, so a link that works there works in both. */
 class DocumentLinksTest {
@@ -60,6 +62,22 @@ class DocumentLinksTest {
     assertThat(findDeadLinks(directory)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"../docs, 2", "../docs/reference/formats, 1", "../journal, 1"})
+  void readmeListsEveryPage(Path directory, int maxDepth) throws IOException {
+    Path readme = directory.resolve("README.md");
+    List<Path> listedPages =
+        parseDocument(readme).targets.stream().map(readme::resolveSibling).toList();
+
+    try (Stream<Path> files = Files.walk(directory, maxDepth)) {
+      assertThat(files.filter(file -> file.toString().endsWith(".md") && !file.equals(readme)))
+          .isNotEmpty()
+          .filteredOn(page -> !listedPages.contains(page))
+          .as("the pages that %s does not list", readme)
+          .isEmpty();
+    }
+  }
+
   @Test
   void findsMissingFilesAndHeadings(@TempDir Path directory) throws IOException {
     Files.writeString(
@@ -76,8 +94,7 @@ class DocumentLinksTest {
     Map<Path, Document> documents = new HashMap<>();
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".md")).toList()) {
-        documents.put(file, new Document());
-        Parser.builder().build().parse(Files.readString(file)).accept(documents.get(file));
+        documents.put(file, parseDocument(file));
       }
     }
     List<String> deadLinks = new ArrayList<>();
@@ -87,6 +104,12 @@ class DocumentLinksTest {
                 .filter(target -> !isValid(root, file, URI.create(target), documents))
                 .forEach(target -> deadLinks.add(root.relativize(file) + ": " + target)));
     return deadLinks;
+  }
+
+  private static Document parseDocument(Path file) throws IOException {
+    var document = new Document();
+    Parser.builder().build().parse(Files.readString(file)).accept(document);
+    return document;
   }
 
   private static boolean isValid(Path root, Path file, URI link, Map<Path, Document> documents) {
