@@ -73,6 +73,7 @@
                 <include>**/ExpectedFailure*</include>
                 <include>**/ForkedJvm*</include>
                 <include>**/ManualEventLoop*</include>
+                <include>**/RandomRows*</include>
                 <include>**/RetainedArrays*</include>
               </includes>
               <!-- A build that skips the tests must still resolve this jar. -->
