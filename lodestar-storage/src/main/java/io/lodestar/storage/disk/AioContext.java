@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -12,9 +13,6 @@ import java.lang.foreign.MemorySegment;
  * slots. Used by one thread at a time.
  */
 final class AioContext {
-  /** A set of slots fits in a {@code long}. */
-  static final int SLOT_COUNT = Long.SIZE;
-
   static final int BUFFER_LENGTH = 6 * DirectFile.PAGE_LENGTH;
 
   // The layouts of struct iocb and struct io_event. The opcode of a read is zero.
@@ -31,18 +29,29 @@ final class AioContext {
   private static final int RWF_NOWAIT = 8;
   private static final int IOCB_FLAG_RESFD = 1;
 
-  private final long context = LinuxCalls.createContext(SLOT_COUNT);
+  private final int slotCount;
+  private final long context;
 
   /** Only {@link #close} frees it, because the kernel may write to an unreachable buffer. */
   private final Arena arena = Arena.ofShared();
 
-  private final MemorySegment requests = arena.allocate(SLOT_COUNT * REQUEST_LENGTH, Long.BYTES);
-  private final MemorySegment requestPointers = arena.allocate(JAVA_LONG, SLOT_COUNT);
-  private final MemorySegment events = arena.allocate(SLOT_COUNT * EVENT_LENGTH, Long.BYTES);
-  private final MemorySegment buffers =
-      arena.allocate((long) SLOT_COUNT * BUFFER_LENGTH, DirectFile.PAGE_LENGTH);
-  private final int[] skippedLengths = new int[SLOT_COUNT];
-  private final int[] lengths = new int[SLOT_COUNT];
+  private final MemorySegment requests;
+  private final MemorySegment requestPointers;
+  private final MemorySegment events;
+  private final MemorySegment buffers;
+  private final int[] skippedLengths;
+  private final int[] lengths;
+
+  AioContext(int slotCount) {
+    this.slotCount = slotCount;
+    context = LinuxCalls.createContext(slotCount);
+    requests = arena.allocate(slotCount * REQUEST_LENGTH, Long.BYTES);
+    requestPointers = arena.allocate(JAVA_LONG, slotCount);
+    events = arena.allocate(slotCount * EVENT_LENGTH, Long.BYTES);
+    buffers = arena.allocate((long) slotCount * BUFFER_LENGTH, DirectFile.PAGE_LENGTH);
+    skippedLengths = new int[slotCount];
+    lengths = new int[slotCount];
+  }
 
   /** Returns false if the kernel has refused the context. */
   boolean isAvailable() {
@@ -80,26 +89,23 @@ final class AioContext {
     return true;
   }
 
-  /** Submits prepared reads with one system call, and returns the slots that the kernel refused. */
-  long submitReads(long slotMask) {
-    int count = 0;
-    for (long mask = slotMask; mask != 0; mask &= mask - 1) {
-      long address = requests.address() + Long.numberOfTrailingZeros(mask) * REQUEST_LENGTH;
-      requestPointers.setAtIndex(JAVA_LONG, count++, address);
+  /**
+   * Submits prepared reads with one system call, and returns how many of the first were accepted.
+   */
+  int submitReads(IntList slots) {
+    for (int index = 0; index < slots.size(); index++) {
+      requestPointers.setAtIndex(
+          JAVA_LONG, index, requests.address() + slots.getInt(index) * REQUEST_LENGTH);
     }
-    int acceptedCount =
-        count == 0 ? 0 : LinuxCalls.submitRequests(context, count, requestPointers.address());
-    long refusedMask = slotMask;
-    for (int i = 0; i < acceptedCount; i++) {
-      refusedMask &= refusedMask - 1;
-    }
-    return refusedMask;
+    return slots.isEmpty()
+        ? 0
+        : Math.max(0, LinuxCalls.submitRequests(context, slots.size(), requestPointers.address()));
   }
 
   /** Returns the number of events that it took. Does not block. */
   int takeEvents() {
     // With a valid context, only a signal fails the call.
-    return Math.max(0, LinuxCalls.takeEvents(context, SLOT_COUNT, events.address()));
+    return Math.max(0, LinuxCalls.takeEvents(context, slotCount, events.address()));
   }
 
   int getEventSlot(int event) {

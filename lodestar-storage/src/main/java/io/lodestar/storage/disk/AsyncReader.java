@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,33 +28,37 @@ public final class AsyncReader {
 
   private record Read(DiskFile file, int length, List<Callback> callbacks) {}
 
-  /** The number of reads that may be in progress. */
-  public static final int MAX_READ_COUNT = AioContext.SLOT_COUNT;
-
-  private final AioContext context = new AioContext();
+  private final AioContext context;
   private final Runnable onCompletions;
   private final byte[] data = new byte[AioContext.BUFFER_LENGTH];
-  private final @Nullable Read[] reads = new Read[MAX_READ_COUNT];
-  private final long[] positions = new long[MAX_READ_COUNT];
-  private final long[] pendingNanos = new long[MAX_READ_COUNT];
-  private long usedSlotMask;
-  private long unsubmittedSlotMask;
+  private final @Nullable Read[] reads;
+  private final long[] positions;
+  private final long[] pendingNanos;
+  private final BitSet usedSlots = new BitSet();
+  private final IntArrayList unsubmittedSlots = new IntArrayList();
+  private int pendingCount;
   private boolean isClosed;
 
-  private AsyncReader(Runnable onCompletions) {
+  private AsyncReader(int maxReadCount, Runnable onCompletions) {
     this.onCompletions = onCompletions;
+    context = new AioContext(maxReadCount);
+    reads = new Read[maxReadCount];
+    positions = new long[maxReadCount];
+    pendingNanos = new long[maxReadCount];
   }
 
   /**
    * Returns null if {@code loop} or the kernel lacks support. Blocks, and may run on any thread.
    *
+   * @param maxReadCount the number of reads that may be in progress
    * @param onCompletions runs after each group of completions, and must call {@link #submitReads}
    */
-  public static @Nullable AsyncReader tryOpen(EventLoop loop, Runnable onCompletions) {
+  public static @Nullable AsyncReader tryOpen(
+      EventLoop loop, int maxReadCount, Runnable onCompletions) {
     if (!SystemCalls.IS_SUPPORTED) {
       return null;
     }
-    var reader = new AsyncReader(onCompletions);
+    var reader = new AsyncReader(maxReadCount, onCompletions);
     int eventDescriptor =
         reader.context.isAvailable() ? loop.openEventDescriptor(reader::completeReads) : -1;
     if (eventDescriptor < 0) {
@@ -64,19 +71,18 @@ public final class AsyncReader {
 
   /** Returns the number of reads that are added and not complete. */
   public int getPendingCount() {
-    return Long.bitCount(usedSlotMask);
+    return pendingCount;
   }
 
   /** Returns how many of the pending reads wait for {@link #submitReads}. */
   public int getUnsubmittedCount() {
-    return Long.bitCount(unsubmittedSlotMask);
+    return unsubmittedSlots.size();
   }
 
   /** Adds {@code tickNanos} to the age of each pending read, and returns the greatest, or 0. */
   public long advanceClock(long tickNanos) {
     long maxNanos = 0;
-    for (long mask = usedSlotMask; mask != 0; mask &= mask - 1) {
-      int slot = Long.numberOfTrailingZeros(mask);
+    for (int slot = usedSlots.nextSetBit(0); slot >= 0; slot = usedSlots.nextSetBit(slot + 1)) {
       pendingNanos[slot] += tickNanos;
       maxNanos = Math.max(maxNanos, pendingNanos[slot]);
     }
@@ -92,18 +98,15 @@ public final class AsyncReader {
    */
   @CanIgnoreReturnValue
   public boolean addRead(DiskFile file, long position, int length, Callback callback) {
-    for (long mask = isClosed ? 0 : usedSlotMask; mask != 0; mask &= mask - 1) {
-      int slot = Long.numberOfTrailingZeros(mask);
+    for (int slot = isClosed ? -1 : usedSlots.length() - 1; slot >= 0; slot--) {
       Read read = positions[slot] == position ? reads[slot] : null;
       if (read != null && read.file().equals(file) && read.length() >= length) {
         read.callbacks().add(callback);
         return false;
       }
     }
-    int slot = Long.numberOfTrailingZeros(~usedSlotMask);
-    if (isClosed
-        || slot == MAX_READ_COUNT
-        || !context.tryPrepareRead(slot, file, position, length)) {
+    int slot = usedSlots.nextClearBit(0);
+    if (isClosed || slot == reads.length || !context.tryPrepareRead(slot, file, position, length)) {
       callback.onRefused();
       return false;
     }
@@ -112,17 +115,20 @@ public final class AsyncReader {
     reads[slot] = new Read(file, length, callbacks);
     positions[slot] = position;
     pendingNanos[slot] = 0;
-    usedSlotMask |= 1L << slot;
-    unsubmittedSlotMask |= 1L << slot;
+    usedSlots.set(slot);
+    pendingCount++;
+    unsubmittedSlots.add(slot);
     return true;
   }
 
   /** Starts the added reads with one system call and one notification of the device. */
   public void submitReads() {
-    long refusedMask = isClosed ? 0 : context.submitReads(unsubmittedSlotMask);
-    unsubmittedSlotMask = 0;
-    for (; refusedMask != 0; refusedMask &= refusedMask - 1) {
-      releaseSlot(Long.numberOfTrailingZeros(refusedMask)).forEach(Callback::onRefused);
+    int acceptedCount = isClosed ? unsubmittedSlots.size() : context.submitReads(unsubmittedSlots);
+    int[] refusedSlots =
+        Arrays.copyOfRange(unsubmittedSlots.elements(), acceptedCount, unsubmittedSlots.size());
+    unsubmittedSlots.clear();
+    for (int slot : refusedSlots) {
+      releaseSlot(slot).forEach(Callback::onRefused);
     }
   }
 
@@ -154,7 +160,8 @@ public final class AsyncReader {
   private List<Callback> releaseSlot(int slot) {
     Read read = requireNonNull(reads[slot]);
     reads[slot] = null;
-    usedSlotMask &= ~(1L << slot);
+    usedSlots.clear(slot);
+    pendingCount--;
     return read.callbacks();
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class AsyncReadQueue {
   private final EventLoop loop;
   private final IndexEngine engine;
-  private final int maxDepth;
+  private final ReadDepth depth;
   private final int minBatchSize;
   private final Runnable onDiskUse;
   private final Consumer<ReadQueue.Request> blockingReads;
@@ -26,6 +26,20 @@ final class AsyncReadQueue {
 
   /** Opened once the engine bypasses the page cache. */
   private @Nullable AsyncReader reader;
+
+  private int waitingCount;
+
+  // The counts at the end of the last advanceReads, and its time.
+  private int lastPendingCount;
+  private int lastWaitingCount;
+  private long lastAdvanceNanos;
+
+  // The next ReadDepth.Sample, and its start.
+  private long inFlightNanos;
+  private long waitingNanos;
+  private int completedCount;
+  private int refusedCount;
+  private long sampleStartNanos;
 
   private boolean isUnsupported;
   private boolean isClosed;
@@ -37,16 +51,17 @@ final class AsyncReadQueue {
   AsyncReadQueue(
       EventLoop loop,
       IndexEngine engine,
-      int maxDepth,
+      ReadDepth depth,
       int minBatchSize,
       Runnable onDiskUse,
       Consumer<ReadQueue.Request> blockingReads) {
     this.engine = engine;
-    this.maxDepth = Math.min(maxDepth, AsyncReader.MAX_READ_COUNT);
+    this.depth = depth;
     this.minBatchSize = minBatchSize;
     this.onDiskUse = onDiskUse;
     this.blockingReads = blockingReads;
     this.loop = loop;
+    sampleStartNanos = loop.getNanoTime();
   }
 
   /**
@@ -57,7 +72,10 @@ final class AsyncReadQueue {
     if (isUnsupported || isClosed || !engine.usesDirectIo()) {
       return false;
     }
-    reader = reader != null ? reader : AsyncReader.tryOpen(loop, this::advanceReads);
+    reader =
+        reader != null
+            ? reader
+            : AsyncReader.tryOpen(loop, depth.getMaxDepth(), this::advanceReads);
     isUnsupported = reader == null;
     return !isUnsupported;
   }
@@ -68,6 +86,7 @@ final class AsyncReadQueue {
       return false;
     }
     waiting.addAll(requests);
+    waitingCount += requests.size();
     advanceReads();
     return true;
   }
@@ -91,8 +110,9 @@ final class AsyncReadQueue {
     }
     // If the kernel refuses all reads, no completion follows that would start the others.
     do {
-      while (reader.getPendingCount() < maxDepth && !waiting.isEmpty()) {
+      while (reader.getPendingCount() < depth.getDepth() && !waiting.isEmpty()) {
         ReadQueue.Request request = requireNonNull(waiting.poll());
+        waitingCount--;
         if (request.skipIfExpired()) {
           decided.add(request);
         } else {
@@ -103,16 +123,38 @@ final class AsyncReadQueue {
         reader.submitReads();
       }
     } while (reader.getPendingCount() == 0 && !waiting.isEmpty());
+    recordTimes(reader.getPendingCount());
     onDiskUse.run();
     while (!decided.isEmpty() && !isClosed) {
       decided.remove().complete();
     }
   }
 
+  private void recordTimes(int pendingCount) {
+    long nowNanos = loop.getNanoTime();
+    inFlightNanos += lastPendingCount * (nowNanos - lastAdvanceNanos);
+    waitingNanos += lastWaitingCount * (nowNanos - lastAdvanceNanos);
+    lastPendingCount = pendingCount;
+    lastWaitingCount = waitingCount;
+    lastAdvanceNanos = nowNanos;
+    if (nowNanos - sampleStartNanos >= ReadDepth.SAMPLE_NANOS) {
+      depth.addSample(
+          new ReadDepth.Sample(inFlightNanos, waitingNanos, completedCount, refusedCount),
+          nowNanos);
+      inFlightNanos = 0;
+      waitingNanos = 0;
+      completedCount = 0;
+      refusedCount = 0;
+      sampleStartNanos = nowNanos;
+    }
+  }
+
   private void endRead(ReadQueue.Request request, boolean isDecided) {
     if (isDecided) {
+      completedCount++;
       decided.add(request);
     } else {
+      refusedCount++;
       blockingReads.accept(request);
     }
   }

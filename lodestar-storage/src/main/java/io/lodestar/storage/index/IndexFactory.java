@@ -21,10 +21,13 @@ public final class IndexFactory {
   /**
    * A device serves reads in order, so this bounds what a lookup waits for when writes saturate it.
    */
-  private static final int MAX_WRITE_READ_DEPTH = 32;
+  private static final int MIN_WRITE_READ_DEPTH = 32;
+
+  /** Each read has a buffer of 24 KiB outside the heap. */
+  private static final int MAX_WRITE_READ_DEPTH = 256;
 
   /** A submission costs as much CPU time as several reads, and writes can wait for a batch. */
-  private static final int MIN_WRITE_BATCH_SIZE = MAX_WRITE_READ_DEPTH / 2;
+  private static final int MIN_WRITE_BATCH_SIZE = MIN_WRITE_READ_DEPTH / 2;
 
   private static final int SCAN_THREAD_COUNT = 4;
 
@@ -34,6 +37,8 @@ public final class IndexFactory {
   private final Executor lookupExecutor;
   private final Executor writeReadExecutor;
   private final Executor scanExecutor;
+  private final ReadDepth writeReadDepth =
+      new ReadDepth(MIN_WRITE_READ_DEPTH, MAX_WRITE_READ_DEPTH);
 
   public IndexFactory(Environment environment, DiskScheduler scheduler, IndexOptions options) {
     this.environment = environment;
@@ -70,7 +75,7 @@ public final class IndexFactory {
               engine,
               memory.openReadGate(),
               lookupExecutor,
-              MAX_LOOKUP_DEPTH,
+              new ReadDepth(MAX_LOOKUP_DEPTH, MAX_LOOKUP_DEPTH),
               /* minBatchSize= */ 1,
               () -> scheduler.recordForegroundRequest(IoClass.LOOKUP_READ)),
           new ReadQueue(
@@ -78,7 +83,7 @@ public final class IndexFactory {
               engine,
               memory.openReadGate(),
               writeReadExecutor,
-              MAX_WRITE_READ_DEPTH,
+              writeReadDepth,
               MIN_WRITE_BATCH_SIZE,
               () -> scheduler.recordForegroundRequest(IoClass.WRITE_READ)),
           scanExecutor,

@@ -79,27 +79,28 @@ final class ReadQueue {
   private volatile boolean isClosed;
 
   /**
-   * At most {@code maxDepth} reads are in progress at once. {@link AsyncReadQueue} defines {@code
-   * minBatchSize}. {@code onDiskUse} reports the reads that bypass {@code executor}.
+   * {@code depth} limits the reads on the loop, and its minimum those on threads. {@link
+   * AsyncReadQueue} defines {@code minBatchSize}. {@code onDiskUse} reports the reads that bypass
+   * {@code executor}.
    */
   ReadQueue(
       EventLoop loop,
       IndexEngine engine,
       MemoryGate largeReads,
       Executor executor,
-      int maxDepth,
+      ReadDepth depth,
       int minBatchSize,
       Runnable onDiskUse) {
     this.loop = loop;
     this.engine = engine;
     this.largeReads = largeReads;
     this.executor = executor;
-    maxWorkerCount = maxDepth;
+    maxWorkerCount = depth.getMinDepth();
     asyncReads =
         new AsyncReadQueue(
             loop,
             engine,
-            maxDepth,
+            depth,
             minBatchSize,
             onDiskUse,
             request -> publishReads(List.of(request)));

@@ -32,6 +32,8 @@ final class AsyncReaderTest {
   /** {@code data} is empty if the read was refused. */
   private record Read(int position, int length, CompletableFuture<Optional<byte[]>> data) {}
 
+  private static final int MAX_READ_COUNT = 72;
+
   private final RandomGenerator random = new SplittableRandom(1);
   private final byte[] content = new byte[1_000_001];
   private final NettyEnvironment environment = NettyEnvironment.forClient(TransportConfig.DEFAULT);
@@ -43,7 +45,7 @@ final class AsyncReaderTest {
   @BeforeEach
   void openFile() throws IOException {
     assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(directory).type()));
-    reader = requireNonNull(AsyncReader.tryOpen(loop, () -> {}));
+    reader = requireNonNull(AsyncReader.tryOpen(loop, MAX_READ_COUNT, () -> {}));
     random.nextBytes(content);
     file = new LocalDisk().withDirectIo().createFile(directory.resolve("file"));
     file.write(0, content, 0, content.length);
@@ -149,7 +151,7 @@ final class AsyncReaderTest {
 
   private List<Read> submitRandomReads() {
     List<Read> reads = new ArrayList<>();
-    while (reads.size() < AsyncReader.MAX_READ_COUNT) {
+    while (reads.size() < MAX_READ_COUNT) {
       int length = 1 + random.nextInt(20_000);
       reads.add(addRead(random.nextInt(content.length - length), length));
     }

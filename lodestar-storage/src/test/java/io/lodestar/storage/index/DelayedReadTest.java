@@ -108,7 +108,7 @@ final class DelayedReadTest {
             engine,
             memory.openReadGate(),
             readEnvironment.newBlockingExecutor("read", 1),
-            /* maxDepth= */ 16,
+            new ReadDepth(16, 16),
             /* minBatchSize= */ 1,
             () -> {});
     Executor executor = environment.newBlockingExecutor("scan", 1);
