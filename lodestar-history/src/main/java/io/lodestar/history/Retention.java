@@ -36,7 +36,12 @@ public record Retention(long micros, long erasureMicros) {
     return new Retention(micros, ErasureOption.getDefaultMicros(micros));
   }
 
-  public Cutoff getCutoff(long nowMicros, long clusterAgeMicros) {
+  /** Returns whether what has left the retention must leave the files within a time. */
+public boolean isErased() {
+  return erasureMicros != RetentionOption.FOREVER_MICROS;
+}
+
+public Cutoff getCutoff(long nowMicros, long clusterAgeMicros) {
     return new Cutoff(Math.max(0, nowMicros) - micros, clusterAgeMicros - micros);
   }
 

@@ -37,4 +37,16 @@ public record RowSelection(
         .map(predicate -> new ColumnFilter(predicate, schema.getType(predicate.column()), layout))
         .toList();
   }
+
+/** Throws unless {@code fileSchema} still has the columns that are selected or filtered by name. */
+void checkNoDroppedColumn(Schema fileSchema) {
+  BitSet referenced = getReferencedColumns();
+  if (referenced == null || fileSchema.getVersion() <= schema.getVersion()) {
+    return;
+  }
+  referenced.stream()
+      .filter(column -> schema.hasColumn(column) && fileSchema.isDropped(column))
+      .findFirst()
+      .ifPresent(column -> { throw new DroppedColumnException(schema.getColumn(column).name()); });
+}
 }

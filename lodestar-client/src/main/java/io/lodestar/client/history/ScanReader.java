@@ -1,5 +1,6 @@
 package io.lodestar.client.history;
 
+import io.lodestar.parquet.DroppedColumnException;
 import static com.google.common.base.Preconditions.checkState;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
@@ -86,7 +87,7 @@ public final class ScanReader implements AutoCloseable {
     } catch (IOException e) {
       close();
       throw HistoryErrors.convertFailure(table.getInfo(), e);
-    } catch (ArithmeticException e) {
+    } catch (ArithmeticException | DroppedColumnException e) {
       close();
       throw new LodestarException(ErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()), e);
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package io.lodestar.history.maintenance;
 
+import io.lodestar.core.row.DroppedCellRemover;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -94,7 +95,7 @@ record BaseBuilder(
     var output = new BaseFiles.Output(index.getStore(), names, targetFileBytes);
     Base base =
         target.withFiles(
-            BaseFiles.writeFiles(schema, target.bucket(), target.endOffset(), rows, output));
+            BaseFiles.writeFiles(schema, target.bucket(), target.endOffset(), rows, output)).withDropVersion(DroppedCellRemover.findDropVersion(schema));
     Base previous = findPreviousBase(target);
     checkState(
         Math.abs(base.countRows() - previous.countRows())

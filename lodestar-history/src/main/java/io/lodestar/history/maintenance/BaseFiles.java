@@ -1,5 +1,6 @@
 package io.lodestar.history.maintenance;
 
+import io.lodestar.core.row.DroppedCellRemover;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.schema.Schema;
@@ -27,10 +28,12 @@ final class BaseFiles {
   record Output(TableStore store, ObjectNames names, long targetFileBytes) {}
 
   /**
-   * Writes and reads back {@code rows}, which are those of {@code bucket} as of {@code endOffset}.
+   * Writes and reads back the rows of {@code bucket} as of {@code endOffset}, without the cells of dropped columns.
    */
   static List<Base.BaseFile> writeFiles(
-      Schema schema, int bucket, long endOffset, RowCursor rows, Output target) throws IOException {
+      Schema schema, int bucket, long endOffset, RowCursor source, Output target) throws IOException {
+DroppedCellRemover remover = DroppedCellRemover.tryCreate(schema);
+RowCursor rows = remover == null ? source : new DroppedCellCursor(source, remover);
     TableStore store = target.store();
     List<Base.BaseFile> files = new ArrayList<>();
     for (boolean hasRow = rows.next(); hasRow; ) {

@@ -111,7 +111,7 @@ public final class BasePageRecovery {
     for (BaseId id : List.copyOf(missingIds)) {
       Base listed = listedBases.get(id);
       if (listed == null && hasListedAllRows()) {
-        listed = new Base(id.bucket(), id.endOffset(), 0, head.sequence(), List.of(), 0);
+        listed = new Base(id.bucket(), id.endOffset(), 0, head.sequence(), List.of(), 0, 0);
       }
       Optional<Base> base = listed == null ? Optional.empty() : recoverTimestamp(listed);
       if (base.isPresent()) {
@@ -190,7 +190,7 @@ public final class BasePageRecovery {
     Base listed =
         listedBases.getOrDefault(
             new BaseId(bucket, summary.endOffset()),
-            new Base(bucket, summary.endOffset(), 0, head.sequence(), List.of(), 0));
+            new Base(bucket, summary.endOffset(), 0, head.sequence(), List.of(), 0, 0));
     return summary.endOffset() > 0 && listed.countRows() == summary.rowCount()
         ? Base.of(bucket, summary.endOffset(), summary.timestamp(), listed.files())
             .withCommit(listed.sequence(), clusterAgeMicros)
@@ -263,6 +263,6 @@ public final class BasePageRecovery {
     }
     listedBases.put(
         new BaseId(bucket, endOffset),
-        new Base(bucket, endOffset, 0, listedFiles.getFirst().sequence(), files, 0));
+        new Base(bucket, endOffset, 0, listedFiles.getFirst().sequence(), files, 0, 0));
   }
 }

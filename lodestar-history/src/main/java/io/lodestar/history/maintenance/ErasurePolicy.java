@@ -1,5 +1,7 @@
 package io.lodestar.history.maintenance;
 
+import io.lodestar.history.metadata.BasePage;
+import io.lodestar.core.row.DroppedCellRemover;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -18,14 +20,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the bases that erasure needs. Changes expire only up to a base, and ordinary bases are a
  * quarter of the retention apart. If that is too far for the erasure time, a base is written at the
- * end of the segments that have left the retention. See journal/erasure.md.
+ * end of the segments that have left the retention. Bases with a dropped column are written again. See journal/erasure.md.
  */
 public final class ErasurePolicy {
   private ErasurePolicy() {}
 
   /** Returns whether {@link #selectBases} may find any. Does no I/O. */
   public static boolean isDue(Head head, Retention retention, Retention.Cutoff cutoff) {
-    return findLastExpiredSegment(head, retention, cutoff) != null;
+    return retention.isErased() && (findLastExpiredSegment(head, retention, cutoff) != null || hasDroppedColumn(head));
+}
+
+/** Returns whether a base of {@code head} may have the cells of a dropped column. */
+public static boolean hasDroppedColumn(Head head) {
+  int dropVersion = DroppedCellRemover.findDropVersion(head.table().schema());
+  return dropVersion > 0 && head.baseSummaries().stream().anyMatch(summary -> summary.hasDroppedColumn(dropVersion));
   }
 
   /** Returns the targets of at most {@code maxTaskCount} {@link PastBaseTask}s. Blocks. */
@@ -46,6 +54,17 @@ public final class ErasurePolicy {
         }
       }
     }
+    int dropVersion = DroppedCellRemover.findDropVersion(head.table().schema());
+    for (int bucket = 0; bucket < head.table().bucketCount(); bucket++) {
+      if (head.baseSummaries().get(bucket).hasDroppedColumn(dropVersion)) {
+        // The newest first, since the oldest may expire meanwhile.
+        for (Base base : store.readBasePage(head, BasePage.getPageNumber(bucket)).getBases(bucket).reversed()) {
+          if (base.dropVersion() < dropVersion) {
+            targets.putIfAbsent(bucket, base);
+          }
+        }
+      }
+    }
     return BasePolicy.divideBuckets(head, List.copyOf(targets.keySet()), maxTaskCount).stream()
         .map(
             buckets -> buckets.stream().map(bucket -> requireNonNull(targets.get(bucket))).toList())
@@ -56,7 +75,7 @@ public final class ErasurePolicy {
   private static @Nullable Segment findLastExpiredSegment(
       Head head, Retention retention, Retention.Cutoff cutoff) {
     if (head.segments().isEmpty()
-        || retention.equals(Retention.FOREVER)
+        
         || head.segments().getFirst().minTimestamp()
             > LongMath.saturatedSubtract(cutoff.timestampMicros(), retention.erasureMicros() / 2)) {
       return null;

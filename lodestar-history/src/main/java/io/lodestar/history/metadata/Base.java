@@ -11,14 +11,14 @@ import java.util.List;
  * @param files none if no row is live
  * @param clusterAgeMicros the cluster's monotonic age at that commit. A base of format version 1
  *     has 0, which is the age at the upgrade.
+ * @param dropVersion its files lack the columns that were dropped up to this version of the schema
  */
 public record Base(
     int bucket,
     long endOffset,
     long timestamp,
     long sequence,
-    List<BaseFile> files,
-    long clusterAgeMicros) {
+    List<BaseFile> files, long clusterAgeMicros, int dropVersion) {
   /** A Parquet file with the rows whose versions are in {@code [startOffset, endOffset)}. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record BaseFile(
@@ -30,16 +30,19 @@ public record Base(
 
   /** Returns a base that is not committed yet. */
   public static Base of(int bucket, long endOffset, long timestamp, List<BaseFile> files) {
-    return new Base(bucket, endOffset, timestamp, 0, files, 0);
+    return new Base(bucket, endOffset, timestamp, 0, files, 0, 0);
   }
 
   public Base withCommit(long newSequence, long newClusterAgeMicros) {
-    return new Base(bucket, endOffset, timestamp, newSequence, files, newClusterAgeMicros);
+    return new Base(bucket, endOffset, timestamp, newSequence, files, newClusterAgeMicros, dropVersion);
   }
 
   public Base withFiles(List<BaseFile> newFiles) {
-    return new Base(bucket, endOffset, timestamp, sequence, newFiles, clusterAgeMicros);
-  }
+    return new Base(bucket, endOffset, timestamp, sequence, newFiles, clusterAgeMicros, dropVersion); }
+
+public Base withDropVersion(int newVersion) {
+  return new Base(bucket, endOffset, timestamp, sequence, files, clusterAgeMicros, newVersion);
+}
 
   /** Returns the length of the files that are in another table's directory. */
   public long countBorrowedBytes() {

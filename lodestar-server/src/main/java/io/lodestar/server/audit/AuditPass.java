@@ -49,6 +49,7 @@ final class AuditPass {
   private final boolean fromNewestBase;
   private final Digester digester;
   private final int epoch;
+private final int dropVersion;
 
   AuditPass(
       NodeContext node,
@@ -63,6 +64,7 @@ final class AuditPass {
     this.fromNewestBase = fromNewestBase;
     digester = new Digester(history, changelog, sample);
     epoch = changelog.getEpoch().number();
+dropVersion = Digester.getDropVersion(changelog.getTable());
   }
 
   CompletableFuture<Result> run() {
@@ -89,7 +91,7 @@ final class AuditPass {
             replica.address(),
             GroupIds.getShard(groupId, replica.shardCount()),
             AuditRpcs.DIGEST_INDEX,
-            new AuditRpcs.DigestRequest(groupId, sample))
+            new AuditRpcs.DigestRequest(groupId, sample, dropVersion))
         .thenApply(
             index -> {
               checkState(
@@ -97,7 +99,8 @@ final class AuditPass {
                   "the replica is in epoch %s, not %s",
                   index.epoch(),
                   epoch);
-              return new View(replica.id(), index.endOffset(), index.digest(), null);
+              checkState(index.dropVersion() == dropVersion, "the replica has dropped the columns up to schema version %s, not %s", index.dropVersion(), dropVersion);
+return new View(replica.id(), index.endOffset(), index.digest(), null);
             })
         .exceptionally(failure -> View.ofFailure(replica.id(), failure));
   }
@@ -162,7 +165,10 @@ final class AuditPass {
     if (changelog.getEpoch().number() != epoch) {
       throw new RpcException(RpcError.UNAVAILABLE, "epoch " + epoch + " ended during the audit");
     }
-    List<View> views = new ArrayList<>(indexViews);
+    if (Digester.getDropVersion(changelog.getTable()) != dropVersion) {
+ throw new RpcException(RpcError.UNAVAILABLE, "a column was dropped during the audit");
+}
+List<View> views = new ArrayList<>(indexViews);
     views.add(historyView);
     return new Result(views, digests);
   }

@@ -92,9 +92,9 @@ public final class AuditRpcs {
   /** An index at the exclusive {@code endOffset}. Equal rows give an equal {@code hashSum}. */
   public record IndexSummary(long endOffset, long rowCount, long hashSum) {}
 
-  record DigestRequest(long groupId, KeySample sample) {}
+  record DigestRequest(long groupId, KeySample sample, int minDropVersion) {}
 
-  record IndexDigest(int epoch, long endOffset, Digest digest) {}
+  record IndexDigest(int epoch, long endOffset, Digest digest, int dropVersion) {}
 
   record RecheckRequest(long groupId, int epoch, long minEndOffset) {}
 

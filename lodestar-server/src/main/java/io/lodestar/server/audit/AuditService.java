@@ -66,7 +66,7 @@ public final class AuditService {
   private CompletableFuture<AuditRpcs.IndexSummary> summarizeIndex(
       AuditRpcs.SummaryRequest request, RpcContext context) {
     context.checkPermission(Permission.ADMIN, getBucket(request.groupId()).getTable().name());
-    return digestIndex(new AuditRpcs.DigestRequest(request.groupId(), KeySample.ALL))
+    return digestIndex(new AuditRpcs.DigestRequest(request.groupId(), KeySample.ALL, 0))
         .thenApply(
             index ->
                 new AuditRpcs.IndexSummary(
@@ -82,7 +82,7 @@ public final class AuditService {
             Futures.pollUntil(
                     shard.getLoop(),
                     READY_TIMEOUT_NANOS,
-                    () -> isCaughtUp(shard.findBucket(groupId)))
+                    () -> isCaughtUp(shard.findBucket(groupId)) && Digester.getDropVersion(getBucket(groupId).getTable()) >= request.minDropVersion())
                 .thenCompose(
                     _ -> {
                       Bucket bucket = getBucket(groupId);
@@ -96,9 +96,10 @@ public final class AuditService {
                       }
                       int epoch = bucket.getEpoch().number();
                       long endOffset = bucket.getEndOffset();
+int dropVersion = Digester.getDropVersion(bucket.getTable());
                       return new Digester(history, bucket.getChangelog(), request.sample())
                           .digestIndex(index)
-                          .thenApply(digest -> new AuditRpcs.IndexDigest(epoch, endOffset, digest));
+                          .thenApply(digest -> new AuditRpcs.IndexDigest(epoch, endOffset, digest, dropVersion));
                     }));
   }
 

@@ -132,12 +132,13 @@ final class DigestBuilder {
       return;
     }
     // Only cells are hashed: a row from Parquet has null slots for the columns that came later.
+// Dropped columns leave each view at another time.
     canonicalRow.clear();
     canonicalRow.writeLong(version);
     canonicalRow.writeSizedBytes(key, keyOffset, keyLength);
     for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
       int column = schema.getValueColumn(slot);
-      if (!row.isNull(column)) {
+      if (!row.isNull(column) && !schema.isDropped(column)) {
         canonicalRow.writeVarInt(slot);
         hashCell(column);
       }

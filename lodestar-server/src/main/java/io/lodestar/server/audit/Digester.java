@@ -1,5 +1,7 @@
 package io.lodestar.server.audit;
 
+import io.lodestar.core.row.DroppedCellRemover;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.change.ChangeBatch;
@@ -59,7 +61,12 @@ final class Digester {
     this.sample = sample;
   }
 
-  /** Digests {@code index} as it is now. */
+  /** Digests are comparable only if this was the same, since they omit dropped columns. */
+static int getDropVersion(TableInfo table) {
+  return DroppedCellRemover.findDropVersion(table.schema());
+}
+
+/** Digests {@code index} as it is now. */
   CompletableFuture<Digest> digestIndex(BucketIndex index) {
     DigestBuilder builder = createBuilder();
     IndexCursor cursor = index.openSnapshot(Long.MIN_VALUE);
@@ -180,7 +187,12 @@ final class Digester {
         new VersionRange(changelog.getBucket(), builder.getNextVersion(), endOffset, endOffset);
     return readHistory(
             builder,
-            () -> index.openRows(builder.getSchema(), range),
+            () -> {
+ checkState(
+   getDropVersion(index.getHead().table()) <= builder.getSchema().getVersion(),
+   "history lacks a column whose drop is not in schema version %s", builder.getSchema().getVersion());
+ return index.openRows(builder.getSchema(), range);
+},
             rows -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT))
         .exceptionallyCompose(
             failure ->

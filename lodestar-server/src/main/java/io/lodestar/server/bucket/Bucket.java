@@ -581,6 +581,11 @@ public final class Bucket implements StateMachine {
     return table;
   }
 
+  /** Returns the version of the schema that the applied entries have. */
+  public int getLoggedSchemaVersion() {
+    return state.getSchemaLog().getVersion(table);
+  }
+
   public int getBucket() {
     return bucket;
   }

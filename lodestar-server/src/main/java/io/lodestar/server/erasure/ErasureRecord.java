@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param erasureMicros the table's erasure time, which outlasts the table here
  * @param dueMicros when a sweep is due if {@code positions} is null, in cluster time
- * @param schemaVersion no file has a column that was dropped up to this version
+ * @param dropVersion no file has a column that was dropped up to this version of the schema
  * @param positions by bucket, the replicas at the last sweep. No file has a value that a change
  *     before these positions replaced, or one of another bucket. Null if nothing is known.
  */
 record ErasureRecord(
     long erasureMicros,
     long dueMicros,
-    int schemaVersion,
+    int dropVersion,
     @Nullable SortedMap<Integer, Position> positions) {
 
   /**
@@ -32,6 +32,6 @@ record ErasureRecord(
   }
 
   ErasureRecord withErasureTime(long newMicros) {
-    return new ErasureRecord(newMicros, dueMicros, schemaVersion, positions);
+    return new ErasureRecord(newMicros, dueMicros, dropVersion, positions);
   }
 }

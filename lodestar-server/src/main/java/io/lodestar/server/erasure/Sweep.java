@@ -1,5 +1,7 @@
 package io.lodestar.server.erasure;
 
+import io.lodestar.core.row.DroppedCellRemover;
+import io.lodestar.core.schema.Schema;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.server.bucket.Bucket;
@@ -26,21 +28,22 @@ final class Sweep {
   private final List<Bucket> buckets;
   private final long dueMicros;
   private final SortedMap<Integer, Position> positions = new TreeMap<>();
-  private final int schemaVersion;
+  private final int dropVersion;
   private final BooleanSupplier indexErasure;
   private @Nullable WalErasure walErasure;
 
-  /** {@code buckets} are all of the table's replicas on the shard. Their indexes must be ready. */
+  /**
+ * @param buckets all of the table's replicas on the shard. Their indexes must be ready.
+ * @param schema a version that all of them have logged, or null if no column is to be removed
+ */
   Sweep(
       Shard shard,
       int tableId,
       List<Bucket> buckets,
-      int schemaVersion,
-      @Nullable ValueFilter filter,
-      long dueMicros) {
+      @Nullable Schema schema, long dueMicros) {
     this.shard = shard;
     this.buckets = buckets;
-    this.schemaVersion = schemaVersion;
+    dropVersion = schema == null ? 0 : DroppedCellRemover.findDropVersion(schema);
     this.dueMicros = dueMicros;
     for (Bucket bucket : buckets) {
       positions.put(
@@ -53,7 +56,8 @@ final class Sweep {
       // This replaces the stored state too, and makes the position one at which the log can be cut.
       bucket.requestFlush();
     }
-    indexErasure = shard.getIndex().startErasure(tableId, filter);
+    DroppedCellRemover remover = schema == null ? null : DroppedCellRemover.tryCreate(schema);
+indexErasure = shard.getIndex().startErasure(tableId, remover == null ? null : remover::tryRemoveCells);
   }
 
   long getDueMicros() {
@@ -76,7 +80,7 @@ final class Sweep {
       walErasure.expedite();
     }
     return indexErasure.getAsBoolean() && walErasure != null && walErasure.isDone()
-        ? new ErasureRecord(erasureMicros, 0, schemaVersion, positions)
+        ? new ErasureRecord(erasureMicros, 0, dropVersion, positions)
         : null;
   }
 

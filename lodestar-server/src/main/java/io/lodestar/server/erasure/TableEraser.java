@@ -1,5 +1,8 @@
 package io.lodestar.server.erasure;
 
+import java.util.Comparator;
+import io.lodestar.core.row.DroppedCellRemover;
+import io.lodestar.core.schema.Schema;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -41,7 +44,8 @@ final class TableEraser {
   /** Null while the metadata lacks the table. */
   private @Nullable TableInfo table;
 
-  private boolean isRemoved;
+  private int dropVersion;
+private boolean isRemoved;
 
   private @Nullable Sweep sweep;
   private long lastCheckNumber = Long.MIN_VALUE;
@@ -55,6 +59,7 @@ final class TableEraser {
 
   void setTable(TableInfo newTable) {
     table = newTable;
+dropVersion = DroppedCellRemover.findDropVersion(newTable.schema());
     ledger.putRecord(tableId, getRecord().withErasureTime(ErasureOption.getMicros(newTable)));
   }
 
@@ -141,6 +146,7 @@ final class TableEraser {
   private boolean isValid(ErasureRecord record) {
     return record.positions() != null
         && record.positions().size() == buckets.size()
+&& (buckets.isEmpty() || record.dropVersion() >= dropVersion)
         && buckets.values().stream().allMatch(this::isRecorded);
   }
 
@@ -200,13 +206,22 @@ final class TableEraser {
   }
 
   private boolean tryStartSweep(long dueMicros) {
-    if (hasUnopenedReplica()
-        || buckets.values().stream()
-            .anyMatch(bucket -> bucket.getReadyIndex() == null || bucket.isAwaitingEpoch())) {
+    if (hasUnopenedReplica() || !buckets.values().stream().allMatch(this::isReady)) {
       return false;
     }
-    sweep = new Sweep(shard, tableId, List.copyOf(buckets.values()), 0, null, dueMicros);
+    // A change that is only in the metadata can be forgotten, and its cells must then remain.
+    Schema schema =
+        buckets.values().stream()
+            .min(Comparator.comparingInt(Bucket::getLoggedSchemaVersion))
+            .filter(_ -> dropVersion > 0)
+            .map(bucket -> bucket.getTable().schema().getPrefix(bucket.getLoggedSchemaVersion()))
+            .orElse(null);
+    sweep = new Sweep(shard, tableId, List.copyOf(buckets.values()), schema, dueMicros);
     return true;
+  }
+
+  private boolean isReady(Bucket bucket) {
+    return bucket.getReadyIndex() != null && !bucket.isAwaitingEpoch() && bucket.getLoggedSchemaVersion() >= dropVersion;
   }
 
   /** A node keeps a former replica until it is sure that its metadata is current. */

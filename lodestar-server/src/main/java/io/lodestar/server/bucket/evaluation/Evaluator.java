@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket.evaluation;
 
+import io.lodestar.core.row.DroppedCellRemover;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteWriter;
@@ -45,13 +46,15 @@ public final class Evaluator {
   private final OperationReader operation;
   private final RowReader before;
   private final ImageWriter images;
-  private final RowImage current = new RowImage();
+  private final @Nullable DroppedCellRemover droppedCells;
+private final RowImage current = new RowImage();
 
   public Evaluator(Schema schema) {
     this.schema = schema;
     operation = new OperationReader(schema);
     before = new RowReader(schema);
     images = new ImageWriter(schema, operation);
+droppedCells = DroppedCellRemover.tryCreate(schema);
   }
 
   public Schema getSchema() {
@@ -239,8 +242,20 @@ public final class Evaluator {
   }
 
   private boolean findRow(Target target, long keyHash, byte[] array, int offset, int length) {
-    return target.overlay().find(keyHash, array, offset, length, current)
-        || target.rows().find(array, offset, length, current);
+    boolean isFound = target.overlay().find(keyHash, array, offset, length, current)
+|| target.rows().find(array, offset, length, current);
+    if (droppedCells != null && isFound && current.exists()) {
+      removeDroppedCells(droppedCells);
+    }
+    return isFound;
+  }
+
+  /** Otherwise each change would store them again, and they would never leave the retention. */
+  private void removeDroppedCells(DroppedCellRemover remover) {
+    var value = new ByteWriter(0);
+    if (remover.tryRemoveCells(current.array, current.valueOffset, value)) {
+      current.set(current.version, value.getArray(), 0, value.getLength());
+    }
   }
 
   private boolean testConditions() {

@@ -104,7 +104,7 @@ final class RunWriter implements AutoCloseable {
     filteredValue.clear();
     if (valueFilter != null
         && length > 0
-        && valueFilter.tryFilterValue(array, keyOffset + keyLength, length, filteredValue)) {
+        && valueFilter.tryFilterValue(array, keyOffset + keyLength, filteredValue)) {
       encodeRow(array, offset, filteredValue.getArray(), 0, filteredValue.getLength());
     } else {
       encodeRow(array, offset, array, keyOffset + keyLength, length);

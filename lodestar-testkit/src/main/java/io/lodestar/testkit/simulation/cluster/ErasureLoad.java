@@ -1,5 +1,7 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import io.lodestar.client.Admin;
+import io.lodestar.core.schema.SchemaChange;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -56,11 +58,13 @@ public final class ErasureLoad {
   private static final int ROWS_PER_EMPLOYER = 16;
 
   private static final long LIVE = Long.MAX_VALUE;
+private static final int NO_PHONE = -1;
 
   /** The ids of a row's values. */
   private record Person(int email, int address, int employer, int phone) {
-    IntStream streamValueIds() {
-      return IntStream.of(email, address, employer, phone);
+    /** Omits the phone, which no other row shares and which can be dropped. */
+IntStream streamValueIds() {
+      return IntStream.of(email, address, employer);
     }
   }
 
@@ -86,6 +90,7 @@ public final class ErasureLoad {
   private int insertCount;
   private int pendingCount;
   private boolean isWriting;
+private boolean hasPhoneColumn = true;
 
   public ErasureLoad(SimulatedCluster cluster, int bucketCount, Map<String, String> options) {
     this.cluster = cluster;
@@ -121,6 +126,16 @@ public final class ErasureLoad {
   public void stopWrites() {
     isWriting = false;
     waitForResults();
+  }
+
+  /** Drops the column {@code phone}, whose values count as removed once that has returned. */
+  public void dropPhoneColumn() {
+    hasPhoneColumn = false;
+    waitForResults();
+    Admin admin = cluster.startClient(SimulatedCluster.TIMEOUT).client().getAdmin();
+    await(admin.alterColumnsAsync(TABLE_NAME, new SchemaChange.DropColumn("phone")));
+    phones.stream().forEach(this::markRemoved);
+    
   }
 
   /** Deletes the rows of the first employer, whose name is in the first symbol tables. */
@@ -286,24 +301,24 @@ public final class ErasureLoad {
     }
     var updated = new Person(row.email(), createValue(), row.employer(), row.phone());
     Assignment address = Assignment.setValue("address", searcher.getValue(updated.address()));
-    submitWrite(() -> Write.update(toKey(row.email()), address), row, updated);
+    submitWrite( Write.update(toKey(row.email()), address), row, updated);
   }
 
   private void insertRow() {
     if (insertCount++ % ROWS_PER_EMPLOYER == 0) {
       employer = createValue();
     }
-    var row = new Person(createValue(), createValue(), employer, createValue());
-    phones.set(row.phone());
-    submitWrite(() -> Write.upsert(toRow(row)), null, row);
+    var person = new Person(createValue(), createValue(), employer, hasPhoneColumn ? createValue() : NO_PHONE);
+    Row row = toRow(person);
+    submitWrite( Write.upsert(row), null, person);
   }
 
   private void deleteRow(Person row) {
     deletedEmails.add(row.email());
-    submitWrite(() -> Write.delete(toKey(row.email())), row, null);
+    submitWrite( Write.delete(toKey(row.email())), row, null);
   }
 
-  private void submitWrite(Supplier<Write> write, @Nullable Person before, @Nullable Person after) {
+  private void submitWrite(Write write, @Nullable Person before, @Nullable Person after) {
     pendingCount++;
     if (after != null) {
       after.streamValueIds().forEach(this::addReference);
@@ -315,16 +330,14 @@ public final class ErasureLoad {
               if (before != null) {
                 before.streamValueIds().forEach(this::removeReference);
               }
-              if (after != null) {
-                idleRows.add(after);
-              }
+              if (after != null) { idleRows.add(after); } else if (before != null && before.phone() != NO_PHONE) { markRemoved(before.phone()); }
             });
   }
 
   /** Every write is idempotent, so one without a result is repeated. */
-  private CompletableFuture<WriteResult> writeUntilAnswered(Supplier<Write> write) {
+  private CompletableFuture<WriteResult> writeUntilAnswered(Write write) {
     return table
-        .writeAsync(write.get())
+        .writeAsync(write)
         .exceptionallyCompose(
             failure -> {
               RecordingClient.checkFailure(
@@ -345,8 +358,12 @@ public final class ErasureLoad {
 
   private void removeReference(int valueId) {
     if (referenceCounts.remove(valueId, 1) == 1) {
-      removalMicros.set(valueId, simulation.getTrueTimeMicros());
+      markRemoved(valueId);
     }
+  }
+
+  private void markRemoved(int valueId) {
+    removalMicros.set(valueId, Math.min(removalMicros.get(valueId), simulation.getTrueTimeMicros()));
   }
 
   private Row toKey(int email) {
@@ -354,12 +371,15 @@ public final class ErasureLoad {
   }
 
   private Row toRow(Person person) {
-    return toKey(person.email())
+    Row row = toKey(person.email())
         .withValue("address", searcher.getValue(person.address()))
         .withValue("employer", searcher.getValue(person.employer()))
-        .withValue("phone", searcher.getValue(person.phone()))
+        
         .withValue("visits", 1L)
         .withValue("note", NOTE);
+if (person.phone() == NO_PHONE) { return row; }
+phones.set(person.phone());
+return row.withValue("phone", searcher.getValue(person.phone()));
   }
 
   private void waitForResults() {

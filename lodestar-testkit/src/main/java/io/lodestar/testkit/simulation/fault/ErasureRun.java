@@ -65,6 +65,7 @@ final class ErasureRun {
       people.startWrites(Duration.ofMillis(RandomRun.pick(random, 50, 300, 2000)));
       people.deleteOldestRows();
       simulation.runFor(retention.minusSeconds(1));
+if (random.nextInt(3) == 0) { simulation.runFor(Duration.ofSeconds(random.nextInt(15))); people.dropPhoneColumn(); }
       var load = new RandomLoad(simulation, workload, SHAPE);
       var faults =
           new FaultSchedule(

@@ -37,6 +37,24 @@ class ErasureScenarioTest {
     stopWritesAndVerify();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void droppedColumnLeavesEveryFile(boolean isWriting) {
+    startCluster(3, 4);
+    load.insertRows(700);
+    // The bases and the index runs get the column.
+    simulation.runFor(ERASURE_TIME);
+    if (isWriting) {
+      load.startWrites(Duration.ofMillis(100));
+    }
+
+    load.dropPhoneColumn();
+    simulation.runFor(retention.plus(ERASURE_TIME).plusMillis(1));
+
+    checkDeadline();
+    stopWritesAndVerify();
+  }
+
   private void startCluster(int nodeCount, int retentionSeconds) {
     retention = Duration.ofSeconds(retentionSeconds);
     simulation = new Simulation(1);
