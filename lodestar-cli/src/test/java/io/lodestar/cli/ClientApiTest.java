@@ -24,6 +24,7 @@ class ClientApiTest {
       Set.of(
           "io.lodestar.core.admin.ClusterStatus",
           "io.lodestar.core.admin.DroppedTable",
+          "io.lodestar.core.admin.ErasureStatus",
           "io.lodestar.core.admin.IncompleteRestore",
           "io.lodestar.core.admin.LossPlan",
           "io.lodestar.core.admin.RestorableTable",

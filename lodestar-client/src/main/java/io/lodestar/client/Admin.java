@@ -8,6 +8,8 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.admin.ErasureRpcs;
+import io.lodestar.core.admin.ErasureStatus;
 import io.lodestar.core.admin.IncompleteRestore;
 import io.lodestar.core.admin.LossPlan;
 import io.lodestar.core.admin.LossRpcs;
@@ -233,6 +235,20 @@ public final class Admin {
     return context
         .call(HistoryRpcs.LIST_RESTORES, Empty.INSTANCE)
         .thenApply(HistoryRpcs.RestoreList::restores);
+  }
+
+  /**
+   * Returns the time before which the deleted and overwritten values of a table with a retention
+   * are in no file. It asks every node, and waits a few seconds for one that is down.
+   */
+  public ErasureStatus getErasureStatus(String table) {
+    return context.await(() -> getErasureStatusAsync(table));
+  }
+
+  public CompletableFuture<ErasureStatus> getErasureStatusAsync(String table) {
+    return context
+        .call(ErasureRpcs.GET_STATUS, new ErasureRpcs.StatusRequest(table))
+        .thenApply(ErasureRpcs.StatusResponse::toStatus);
   }
 
   /** Appends a nullable column, such as {@code Column.parse("note STRING")}. */

@@ -37,11 +37,11 @@ public record Retention(long micros, long erasureMicros) {
   }
 
   /** Returns whether what has left the retention must leave the files within a time. */
-public boolean isErased() {
-  return erasureMicros != RetentionOption.FOREVER_MICROS;
-}
+  public boolean isErased() {
+    return erasureMicros != RetentionOption.FOREVER_MICROS;
+  }
 
-public Cutoff getCutoff(long nowMicros, long clusterAgeMicros) {
+  public Cutoff getCutoff(long nowMicros, long clusterAgeMicros) {
     return new Cutoff(Math.max(0, nowMicros) - micros, clusterAgeMicros - micros);
   }
 

@@ -66,7 +66,9 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   @Override
   public BitSet selectFields(FileLayout layout) {
     isBase = layout.isBase();
-if (isBase) { selection.checkNoDroppedColumn(layout.getSchema()); }
+    if (isBase) {
+      selection.checkNoDroppedColumn(layout.getSchema());
+    }
     assembler = new RowAssembler(layout, projection);
     converter =
         layout.getSchema().isWidenedAfter(selection.schema().getVersion())

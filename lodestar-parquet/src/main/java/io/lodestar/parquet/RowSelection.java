@@ -38,15 +38,20 @@ public record RowSelection(
         .toList();
   }
 
-/** Throws unless {@code fileSchema} still has the columns that are selected or filtered by name. */
-void checkNoDroppedColumn(Schema fileSchema) {
-  BitSet referenced = getReferencedColumns();
-  if (referenced == null || fileSchema.getVersion() <= schema.getVersion()) {
-    return;
+  /**
+   * Throws unless {@code fileSchema} still has the columns that are selected or filtered by name.
+   */
+  void checkNoDroppedColumn(Schema fileSchema) {
+    BitSet referenced = getReferencedColumns();
+    if (referenced == null || fileSchema.getVersion() <= schema.getVersion()) {
+      return;
+    }
+    referenced.stream()
+        .filter(column -> schema.hasColumn(column) && fileSchema.isDropped(column))
+        .findFirst()
+        .ifPresent(
+            column -> {
+              throw new DroppedColumnException(schema.getColumn(column).name());
+            });
   }
-  referenced.stream()
-      .filter(column -> schema.hasColumn(column) && fileSchema.isDropped(column))
-      .findFirst()
-      .ifPresent(column -> { throw new DroppedColumnException(schema.getColumn(column).name()); });
-}
 }

@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
       TableCommand.Describe.class,
       BucketsCommand.class,
       KeyHorizonCommand.class,
+      ErasureStatusCommand.class,
       AddColumnCommand.class,
       AlterTableCommand.class,
       TableCommand.Rename.class,

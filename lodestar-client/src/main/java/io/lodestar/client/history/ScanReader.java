@@ -1,6 +1,5 @@
 package io.lodestar.client.history;
 
-import io.lodestar.parquet.DroppedColumnException;
 import static com.google.common.base.Preconditions.checkState;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
@@ -15,6 +14,7 @@ import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.AsOfReader;
+import io.lodestar.parquet.DroppedColumnException;
 import io.lodestar.parquet.RowSelection;
 import io.lodestar.parquet.ScanMemory;
 import java.io.IOException;

@@ -1,14 +1,16 @@
 package io.lodestar.core.row;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.DataType;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaChange;
-import static com.google.common.base.Preconditions.checkState;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Sets the cells of a schema's dropped columns to null. Immutable. */
 public final class DroppedCellRemover {
   private final Schema schema;
@@ -62,8 +64,11 @@ public final class DroppedCellRemover {
       if (hasCell) {
         DataType type = schema.getTypeAt(column, version);
         checkState(
-            schema.isDropped(column) || Cells.convert(type, array, position, schema.getType(column), output),
-            "a cell of column %s at version %s does not fit its later type", column, version);
+            schema.isDropped(column)
+                || Cells.convert(type, array, position, schema.getType(column), output),
+            "a cell of column %s at version %s does not fit its later type",
+            column,
+            version);
         position += Cells.getLength(type, array, position);
       }
     }

@@ -157,6 +157,14 @@ public final class BlobStore implements AutoCloseable {
         io, root, signer, readExecutor, metadataExecutor, identity, /* checksAfterWrites= */ false);
   }
 
+  /**
+   * Returns whether the store keeps versions of the existing object {@code name} when it is
+   * deleted.
+   */
+  public boolean isVersioned(String name) {
+    return io instanceof S3ObjectIO objects && objects.hasVersionId(getLocation(name));
+  }
+
   /** Returns the requests so far, or nothing for a directory. */
   public List<RequestCount> listRequestCounts() {
     return io instanceof S3ObjectIO objects ? objects.listRequestCounts() : List.of();

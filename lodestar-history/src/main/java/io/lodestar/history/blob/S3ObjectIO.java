@@ -62,6 +62,15 @@ final class S3ObjectIO extends SimpleFileIO {
         });
   }
 
+  /** Unlike {@code GetBucketVersioning}, this needs only the permission to read. */
+  boolean hasVersionId(String location) {
+    return requests.sendRequest(
+        "look up " + location,
+        () ->
+            client.headObject(request -> request.bucket(bucket).key(getKey(location))).versionId()
+                != null);
+  }
+
   @Override
   byte[] readObject(String location) {
     return download(location, null, InputStream::readAllBytes)

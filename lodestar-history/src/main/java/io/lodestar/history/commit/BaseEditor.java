@@ -240,7 +240,8 @@ final class BaseEditor {
         createdMicros,
         nextExpiring.map(Base::timestamp).orElse(Long.MAX_VALUE),
         nextExpiring.map(Base::clusterAgeMicros).orElse(0L),
-        newest.files().stream().mapToLong(Base.BaseFile::length).sum(), bases.stream().mapToInt(Base::dropVersion).min().orElseThrow());
+        newest.files().stream().mapToLong(Base.BaseFile::length).sum(),
+        bases.stream().mapToInt(Base::dropVersion).min().orElseThrow());
   }
 
   private List<Base> readBases(int bucket) {

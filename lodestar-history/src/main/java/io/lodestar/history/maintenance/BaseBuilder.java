@@ -1,9 +1,9 @@
 package io.lodestar.history.maintenance;
 
-import io.lodestar.core.row.DroppedCellRemover;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.row.DroppedCellRemover;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
@@ -94,8 +94,10 @@ record BaseBuilder(
     Schema schema = index.getHead().table().schema();
     var output = new BaseFiles.Output(index.getStore(), names, targetFileBytes);
     Base base =
-        target.withFiles(
-            BaseFiles.writeFiles(schema, target.bucket(), target.endOffset(), rows, output)).withDropVersion(DroppedCellRemover.findDropVersion(schema));
+        target
+            .withFiles(
+                BaseFiles.writeFiles(schema, target.bucket(), target.endOffset(), rows, output))
+            .withDropVersion(DroppedCellRemover.findDropVersion(schema));
     Base previous = findPreviousBase(target);
     checkState(
         Math.abs(base.countRows() - previous.countRows())

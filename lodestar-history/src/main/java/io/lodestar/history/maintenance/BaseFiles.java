@@ -1,8 +1,8 @@
 package io.lodestar.history.maintenance;
 
-import io.lodestar.core.row.DroppedCellRemover;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.core.row.DroppedCellRemover;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ObjectNames;
@@ -28,12 +28,14 @@ final class BaseFiles {
   record Output(TableStore store, ObjectNames names, long targetFileBytes) {}
 
   /**
-   * Writes and reads back the rows of {@code bucket} as of {@code endOffset}, without the cells of dropped columns.
+   * Writes and reads back the rows of {@code bucket} as of {@code endOffset}, without the cells of
+   * dropped columns.
    */
   static List<Base.BaseFile> writeFiles(
-      Schema schema, int bucket, long endOffset, RowCursor source, Output target) throws IOException {
-DroppedCellRemover remover = DroppedCellRemover.tryCreate(schema);
-RowCursor rows = remover == null ? source : new DroppedCellCursor(source, remover);
+      Schema schema, int bucket, long endOffset, RowCursor source, Output target)
+      throws IOException {
+    DroppedCellRemover remover = DroppedCellRemover.tryCreate(schema);
+    RowCursor rows = remover == null ? source : new DroppedCellCursor(source, remover);
     TableStore store = target.store();
     List<Base.BaseFile> files = new ArrayList<>();
     for (boolean hasRow = rows.next(); hasRow; ) {

@@ -46,17 +46,16 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
     for (String root : Iterables.concat(List.of(head), pinnedHeads)) {
       store.forEachReachable(root, name -> reachable.add(hashName(name)));
     }
-    new ExternalPins(store)
-        .readPins()
-        .forEach(
-            (location, pin) -> {
-              String pinnedHead = pin.head();
-              checkState(
-                  pinnedHead != null && store.getBlobStore().exists(store.getBlobName(pinnedHead)),
-                  "the pin %s of another cluster's restore names no stored head",
-                  location);
-              store.forEachReachable(pinnedHead, name -> reachable.add(hashName(name)));
-            });
+    var externalPins = new ExternalPins(store).readPins();
+    externalPins.forEach(
+        (location, pin) -> {
+          String pinnedHead = pin.head();
+          checkState(
+              pinnedHead != null && store.getBlobStore().exists(store.getBlobName(pinnedHead)),
+              "the pin %s of another cluster's restore names no stored head",
+              location);
+          store.forEachReachable(pinnedHead, name -> reachable.add(hashName(name)));
+        });
     IcebergState changelog = store.readHead(head).changelogTable();
     Iterable<String> garbage =
         Iterables.filter(
@@ -76,7 +75,8 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
       store.delete(
           batch.stream().filter(name -> !isPossibleInput(name) && !isMarker(name)).toList());
     }
-    for (long stamp : findLostFileStamps(store, possibleInputs)) {
+    Set<Long> lostFileStamps = findLostFileStamps(store, possibleInputs);
+    for (long stamp : lostFileStamps) {
       Set<String> inputs = listCommitObjects(store, stamp);
       markers.removeIf(inputs::contains);
       possibleInputs.removeIf(
@@ -89,7 +89,9 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
     if (store.tryWriteCollectionFence(fence)) {
       Lists.partition(markers, DELETE_BATCH_SIZE).forEach(store::delete);
     }
-    return Result.EMPTY;
+    boolean keptGarbage =
+        !pinnedHeads.isEmpty() || !externalPins.isEmpty() || !lostFileStamps.isEmpty();
+    return new Result(List.of(), List.of(), /* restorePoint= */ null, keptGarbage);
   }
 
   /** Returns whether a {@link RecompactionTask} could need {@code name}. */

@@ -2,8 +2,9 @@ package io.lodestar.history.maintenance;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.row.DroppedCellRemover;
-import java.io.IOException;
 import io.lodestar.parquet.RowCursor;
+import java.io.IOException;
+
 /** The rows of another cursor, without the cells of dropped columns. The caller closes that one. */
 final class DroppedCellCursor implements RowCursor {
   private final RowCursor source;
@@ -31,28 +32,44 @@ final class DroppedCellCursor implements RowCursor {
   }
 
   @Override
-  public int getBucket() { return source.getBucket(); }
+  public int getBucket() {
+    return source.getBucket();
+  }
 
   @Override
-  public long getVersion() { return source.getVersion(); }
+  public long getVersion() {
+    return source.getVersion();
+  }
 
   @Override
-  public long getTimestampMicros() { return source.getTimestampMicros(); }
+  public long getTimestampMicros() {
+    return source.getTimestampMicros();
+  }
 
   @Override
-  public byte[] getArray() { return row.getArray(); }
+  public byte[] getArray() {
+    return row.getArray();
+  }
 
   @Override
-  public int getKeyOffset() { return 0; }
+  public int getKeyOffset() {
+    return 0;
+  }
 
   @Override
-  public int getKeyLength() { return source.getKeyLength(); }
+  public int getKeyLength() {
+    return source.getKeyLength();
+  }
 
   @Override
-  public int getValueOffset() { return getKeyLength(); }
+  public int getValueOffset() {
+    return getKeyLength();
+  }
 
   @Override
-  public int getValueLength() { return row.getLength() - getKeyLength(); }
+  public int getValueLength() {
+    return row.getLength() - getKeyLength();
+  }
 
   @Override
   public void close() {}

@@ -1,13 +1,13 @@
 package io.lodestar.history.maintenance;
 
-import io.lodestar.history.metadata.BasePage;
-import io.lodestar.core.row.DroppedCellRemover;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
+import io.lodestar.core.row.DroppedCellRemover;
 import io.lodestar.history.Retention;
 import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
@@ -20,20 +20,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the bases that erasure needs. Changes expire only up to a base, and ordinary bases are a
  * quarter of the retention apart. If that is too far for the erasure time, a base is written at the
- * end of the segments that have left the retention. Bases with a dropped column are written again. See journal/erasure.md.
+ * end of the segments that have left the retention. Bases with a dropped column are written again.
+ * See journal/erasure.md.
  */
 public final class ErasurePolicy {
   private ErasurePolicy() {}
 
   /** Returns whether {@link #selectBases} may find any. Does no I/O. */
   public static boolean isDue(Head head, Retention retention, Retention.Cutoff cutoff) {
-    return retention.isErased() && (findLastExpiredSegment(head, retention, cutoff) != null || hasDroppedColumn(head));
-}
+    return retention.isErased()
+        && (findLastExpiredSegment(head, retention, cutoff) != null || hasDroppedColumn(head));
+  }
 
-/** Returns whether a base of {@code head} may have the cells of a dropped column. */
-public static boolean hasDroppedColumn(Head head) {
-  int dropVersion = DroppedCellRemover.findDropVersion(head.table().schema());
-  return dropVersion > 0 && head.baseSummaries().stream().anyMatch(summary -> summary.hasDroppedColumn(dropVersion));
+  /** Returns whether a base of {@code head} may have the cells of a dropped column. */
+  public static boolean hasDroppedColumn(Head head) {
+    int dropVersion = DroppedCellRemover.findDropVersion(head.table().schema());
+    return dropVersion > 0
+        && head.baseSummaries().stream().anyMatch(summary -> summary.hasDroppedColumn(dropVersion));
   }
 
   /** Returns the targets of at most {@code maxTaskCount} {@link PastBaseTask}s. Blocks. */
@@ -58,7 +61,8 @@ public static boolean hasDroppedColumn(Head head) {
     for (int bucket = 0; bucket < head.table().bucketCount(); bucket++) {
       if (head.baseSummaries().get(bucket).hasDroppedColumn(dropVersion)) {
         // The newest first, since the oldest may expire meanwhile.
-        for (Base base : store.readBasePage(head, BasePage.getPageNumber(bucket)).getBases(bucket).reversed()) {
+        for (Base base :
+            store.readBasePage(head, BasePage.getPageNumber(bucket)).getBases(bucket).reversed()) {
           if (base.dropVersion() < dropVersion) {
             targets.putIfAbsent(bucket, base);
           }
@@ -75,7 +79,6 @@ public static boolean hasDroppedColumn(Head head) {
   private static @Nullable Segment findLastExpiredSegment(
       Head head, Retention retention, Retention.Cutoff cutoff) {
     if (head.segments().isEmpty()
-        
         || head.segments().getFirst().minTimestamp()
             > LongMath.saturatedSubtract(cutoff.timestampMicros(), retention.erasureMicros() / 2)) {
       return null;

@@ -41,12 +41,25 @@ public sealed interface MaintenanceTask
         FindRestorePointTask,
         CopyTask,
         TruncateTask {
-  /** The files that a task wrote, for the controller to commit. */
-  record Result(List<ChangelogFile> files, List<Base> bases, @Nullable RestorePoint restorePoint) {
+  /**
+   * The files that a task wrote, for the controller to commit.
+   *
+   * @param keptGarbage whether a collection has spared objects for a restore or a repair
+   */
+  record Result(
+      List<ChangelogFile> files,
+      List<Base> bases,
+      @Nullable RestorePoint restorePoint,
+      boolean keptGarbage) {
     public static final Result EMPTY = new Result(List.of(), List.of());
 
     public Result(List<ChangelogFile> files, List<Base> bases) {
       this(files, bases, null);
+    }
+
+    public Result(
+        List<ChangelogFile> files, List<Base> bases, @Nullable RestorePoint restorePoint) {
+      this(files, bases, restorePoint, /* keptGarbage= */ false);
     }
 
     public static List<ChangelogFile> listFiles(List<Result> results) {

@@ -18,7 +18,9 @@ public record Base(
     long endOffset,
     long timestamp,
     long sequence,
-    List<BaseFile> files, long clusterAgeMicros, int dropVersion) {
+    List<BaseFile> files,
+    long clusterAgeMicros,
+    int dropVersion) {
   /** A Parquet file with the rows whose versions are in {@code [startOffset, endOffset)}. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record BaseFile(
@@ -34,15 +36,18 @@ public record Base(
   }
 
   public Base withCommit(long newSequence, long newClusterAgeMicros) {
-    return new Base(bucket, endOffset, timestamp, newSequence, files, newClusterAgeMicros, dropVersion);
+    return new Base(
+        bucket, endOffset, timestamp, newSequence, files, newClusterAgeMicros, dropVersion);
   }
 
   public Base withFiles(List<BaseFile> newFiles) {
-    return new Base(bucket, endOffset, timestamp, sequence, newFiles, clusterAgeMicros, dropVersion); }
+    return new Base(
+        bucket, endOffset, timestamp, sequence, newFiles, clusterAgeMicros, dropVersion);
+  }
 
-public Base withDropVersion(int newVersion) {
-  return new Base(bucket, endOffset, timestamp, sequence, files, clusterAgeMicros, newVersion);
-}
+  public Base withDropVersion(int newVersion) {
+    return new Base(bucket, endOffset, timestamp, sequence, files, clusterAgeMicros, newVersion);
+  }
 
   /** Returns the length of the files that are in another table's directory. */
   public long countBorrowedBytes() {

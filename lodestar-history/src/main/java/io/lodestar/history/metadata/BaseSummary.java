@@ -22,7 +22,8 @@ public record BaseSummary(
     long createdMicros,
     long nextExpiryTimestamp,
     long nextExpiryAgeMicros,
-    long byteCount, int minDropVersion) {
+    long byteCount,
+    int minDropVersion) {
   /** Returns the summary of a bucket without bases, whose state at offset 0 is known. */
   public static BaseSummary createEmpty(long createdMicros) {
     return new BaseSummary(0, 0, 0, createdMicros, Long.MAX_VALUE, 0, 0, 0);
@@ -32,8 +33,8 @@ public record BaseSummary(
     return cutoff.isAfter(nextExpiryTimestamp, nextExpiryAgeMicros);
   }
 
-/** Returns whether a base may have a column that was dropped up to {@code dropVersion}. */
-public boolean hasDroppedColumn(int dropVersion) {
-  return endOffset > 0 && minDropVersion < dropVersion;
-}
+  /** Returns whether a base may have a column that was dropped up to {@code dropVersion}. */
+  public boolean hasDroppedColumn(int dropVersion) {
+    return endOffset > 0 && minDropVersion < dropVersion;
+  }
 }

@@ -184,6 +184,9 @@ final class MockS3Server implements AutoCloseable {
               : createError(fault);
       outcomes.add(new Outcome(operation, request.isPresigned(), response.status()));
       exchange.getResponseHeaders().set("ETag", "\"0-1\"");
+      if (operation.equals("HEAD") && isVersioned) {
+        exchange.getResponseHeaders().set("x-amz-version-id", "1");
+      }
       if (operation.equals("HEAD")) {
         exchange.getResponseHeaders().set("Content-Length", String.valueOf(response.body().length));
       }

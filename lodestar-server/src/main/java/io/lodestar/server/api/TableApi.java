@@ -8,6 +8,7 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
+import io.lodestar.core.admin.ErasureStatus;
 import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Priority;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the requests that {@code openapi.yaml} describes. The gateway's client holds the node's
@@ -177,6 +179,7 @@ public final class TableApi {
                 sendValue(call, describeTable(table.refreshInfo()));
               });
       case "alter" -> alterTable(call, name);
+      case "erasure-status" -> sendErasureStatus(call, name);
       case "write" -> servePost(call, Permission.WRITE, name, writes::write);
       case "multi-write" -> servePost(call, Permission.WRITE, name, writes::writeMany);
       case "lookup" -> servePost(call, Permission.READ, name, rows::lookUp);
@@ -191,7 +194,7 @@ public final class TableApi {
               404,
               "unknown action '"
                   + action
-                  + "'; expected alter, write, multi-write, lookup, multi-get, scan-bucket-key, buckets, scan, changes or readers");
+                  + "'; expected alter, erasure-status, write, multi-write, lookup, multi-get, scan-bucket-key, buckets, scan, changes or readers");
     }
   }
 
@@ -202,6 +205,20 @@ public final class TableApi {
         call,
         (body, _) ->
             describeTable(await(AlterRequest.applyRequest(client.get().getAdmin(), name, body))));
+  }
+
+  private void sendErasureStatus(HttpCall call, String name) throws IOException {
+    call.checkMethod("GET");
+    call.checkPermission(Permission.ADMIN, name);
+    call.checkQueryParameters();
+    ErasureStatus status = await(client.get().getAdmin().getErasureStatusAsync(name));
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("erased_before", status.erasedBefore());
+    fields.put("deadline", status.deadline());
+    fields.put("meets_deadline", status.meetsDeadline());
+    fields.put("obstacles", status.obstacles());
+    fields.put("exclusions", status.exclusions());
+    sendValue(call, fields);
   }
 
   private void routeReaderRequest(HttpCall call, String name, String readerName)

@@ -49,7 +49,7 @@ final class AuditPass {
   private final boolean fromNewestBase;
   private final Digester digester;
   private final int epoch;
-private final int dropVersion;
+  private final int dropVersion;
 
   AuditPass(
       NodeContext node,
@@ -64,7 +64,7 @@ private final int dropVersion;
     this.fromNewestBase = fromNewestBase;
     digester = new Digester(history, changelog, sample);
     epoch = changelog.getEpoch().number();
-dropVersion = Digester.getDropVersion(changelog.getTable());
+    dropVersion = Digester.getDropVersion(changelog.getTable());
   }
 
   CompletableFuture<Result> run() {
@@ -99,8 +99,12 @@ dropVersion = Digester.getDropVersion(changelog.getTable());
                   "the replica is in epoch %s, not %s",
                   index.epoch(),
                   epoch);
-              checkState(index.dropVersion() == dropVersion, "the replica has dropped the columns up to schema version %s, not %s", index.dropVersion(), dropVersion);
-return new View(replica.id(), index.endOffset(), index.digest(), null);
+              checkState(
+                  index.dropVersion() == dropVersion,
+                  "the replica has dropped the columns up to schema version %s, not %s",
+                  index.dropVersion(),
+                  dropVersion);
+              return new View(replica.id(), index.endOffset(), index.digest(), null);
             })
         .exceptionally(failure -> View.ofFailure(replica.id(), failure));
   }
@@ -166,9 +170,9 @@ return new View(replica.id(), index.endOffset(), index.digest(), null);
       throw new RpcException(RpcError.UNAVAILABLE, "epoch " + epoch + " ended during the audit");
     }
     if (Digester.getDropVersion(changelog.getTable()) != dropVersion) {
- throw new RpcException(RpcError.UNAVAILABLE, "a column was dropped during the audit");
-}
-List<View> views = new ArrayList<>(indexViews);
+      throw new RpcException(RpcError.UNAVAILABLE, "a column was dropped during the audit");
+    }
+    List<View> views = new ArrayList<>(indexViews);
     views.add(historyView);
     return new Result(views, digests);
   }

@@ -82,7 +82,10 @@ public final class AuditService {
             Futures.pollUntil(
                     shard.getLoop(),
                     READY_TIMEOUT_NANOS,
-                    () -> isCaughtUp(shard.findBucket(groupId)) && Digester.getDropVersion(getBucket(groupId).getTable()) >= request.minDropVersion())
+                    () ->
+                        isCaughtUp(shard.findBucket(groupId))
+                            && Digester.getDropVersion(getBucket(groupId).getTable())
+                                >= request.minDropVersion())
                 .thenCompose(
                     _ -> {
                       Bucket bucket = getBucket(groupId);
@@ -96,10 +99,12 @@ public final class AuditService {
                       }
                       int epoch = bucket.getEpoch().number();
                       long endOffset = bucket.getEndOffset();
-int dropVersion = Digester.getDropVersion(bucket.getTable());
+                      int dropVersion = Digester.getDropVersion(bucket.getTable());
                       return new Digester(history, bucket.getChangelog(), request.sample())
                           .digestIndex(index)
-                          .thenApply(digest -> new AuditRpcs.IndexDigest(epoch, endOffset, digest, dropVersion));
+                          .thenApply(
+                              digest ->
+                                  new AuditRpcs.IndexDigest(epoch, endOffset, digest, dropVersion));
                     }));
   }
 

@@ -264,13 +264,14 @@ public final class ContinuousAuditor {
     int epoch = bucket.getEpoch().number();
     long endOffset = bucket.getEndOffset();
     long timeMicros = getNowMicros();
-int dropVersion = Digester.getDropVersion(bucket.getTable());
+    int dropVersion = Digester.getDropVersion(bucket.getTable());
     return createDigester(bucket)
         .digestIndex(requireNonNull(bucket.getReadyIndex()))
         .thenApply(
             digest ->
                 audit.withPending(
-                    new IndexChecksum(epoch, endOffset, timeMicros, Checksum.of(digest), dropVersion)));
+                    new IndexChecksum(
+                        epoch, endOffset, timeMicros, Checksum.of(digest), dropVersion)));
   }
 
   private CompletableFuture<ReplicaAudit> compareWithHistory(Bucket bucket) {
@@ -348,9 +349,9 @@ int dropVersion = Digester.getDropVersion(bucket.getTable());
       return entry.audit.withAgreement(agreement.get());
     }
     if (index.dropVersion() != Digester.getDropVersion(bucket.getTable())) {
- return entry.audit.withPending(null);
-}
-if (bucket.isAwaitingEpoch() || index.epoch() < bucket.getEpoch().number()) {
+      return entry.audit.withPending(null);
+    }
+    if (bucket.isAwaitingEpoch() || index.epoch() < bucket.getEpoch().number()) {
       // A follower can apply a survivor's tail before it learns that replicas were declared lost.
       return entry.audit.withPending(null);
     }

@@ -132,7 +132,7 @@ final class DigestBuilder {
       return;
     }
     // Only cells are hashed: a row from Parquet has null slots for the columns that came later.
-// Dropped columns leave each view at another time.
+    // Dropped columns leave each view at another time.
     canonicalRow.clear();
     canonicalRow.writeLong(version);
     canonicalRow.writeSizedBytes(key, keyOffset, keyLength);

@@ -1,12 +1,12 @@
 package io.lodestar.server.audit;
 
-import io.lodestar.core.row.DroppedCellRemover;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.DroppedCellRemover;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.bucket.Changelog;
@@ -62,11 +62,11 @@ final class Digester {
   }
 
   /** Digests are comparable only if this was the same, since they omit dropped columns. */
-static int getDropVersion(TableInfo table) {
-  return DroppedCellRemover.findDropVersion(table.schema());
-}
+  static int getDropVersion(TableInfo table) {
+    return DroppedCellRemover.findDropVersion(table.schema());
+  }
 
-/** Digests {@code index} as it is now. */
+  /** Digests {@code index} as it is now. */
   CompletableFuture<Digest> digestIndex(BucketIndex index) {
     DigestBuilder builder = createBuilder();
     IndexCursor cursor = index.openSnapshot(Long.MIN_VALUE);
@@ -188,11 +188,12 @@ static int getDropVersion(TableInfo table) {
     return readHistory(
             builder,
             () -> {
- checkState(
-   getDropVersion(index.getHead().table()) <= builder.getSchema().getVersion(),
-   "history lacks a column whose drop is not in schema version %s", builder.getSchema().getVersion());
- return index.openRows(builder.getSchema(), range);
-},
+              checkState(
+                  getDropVersion(index.getHead().table()) <= builder.getSchema().getVersion(),
+                  "history lacks a column whose drop is not in schema version %s",
+                  builder.getSchema().getVersion());
+              return index.openRows(builder.getSchema(), range);
+            },
             rows -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT))
         .exceptionallyCompose(
             failure ->

@@ -74,7 +74,7 @@ final class HistoryComparison {
                   peers.stream()
                       .filter(peer -> !readsBase && peer.generation() > ownGeneration)
                       .filter(peer -> peer.index().endOffset() <= expected.endOffset())
-.filter(peer -> peer.index().dropVersion() == expected.dropVersion())
+                      .filter(peer -> peer.index().dropVersion() == expected.dropVersion())
                       .max(Comparator.comparingLong(peer -> peer.index().endOffset()));
               return shared
                   .map(this::compareFromPeer)

@@ -18,8 +18,12 @@ record ReplicaAudit(
     @Nullable IndexChecksum pending,
     boolean isDifferent) {
 
-  /** The index after the changes below {@code endOffset}, which it had at {@code timeMicros}. The checksum omits the columns that were dropped up to {@code dropVersion}. */
-  record IndexChecksum(int epoch, long endOffset, long timeMicros, Checksum checksum, int dropVersion) {}
+  /**
+   * The index after the changes below {@code endOffset}, which it had at {@code timeMicros}. The
+   * checksum omits the columns that were dropped up to {@code dropVersion}.
+   */
+  record IndexChecksum(
+      int epoch, long endOffset, long timeMicros, Checksum checksum, int dropVersion) {}
 
   /**
    * An index that was equal to history, so its checksum is that of history too.

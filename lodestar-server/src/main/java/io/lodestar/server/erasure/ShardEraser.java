@@ -16,6 +16,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.wal.Wal;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,14 @@ public final class ShardEraser implements ChangelogListener {
     newShard.getLoop().schedule(POLL_INTERVAL_NANOS, this::poll);
   }
 
+  /** Returns nothing if the files hold no more than the history that {@code request} describes. */
+  Optional<ErasureBound> findBound(ShardInspector.InspectionRequest request) {
+    TableEraser table = tables.get(request.tableId());
+    return table == null
+        ? Optional.of(new ErasureBound(0, "has not learned of the table's retention"))
+        : table.findBound(request);
+  }
+
   @Override
   public void onOpen(Changelog changelog) {
     updateTables();
@@ -100,8 +109,8 @@ public final class ShardEraser implements ChangelogListener {
       return;
     }
     getShard().getLoop().schedule(POLL_INTERVAL_NANOS, this::poll);
-    // Before that, the shard has opened no bucket.
-    if (!getShard().hasMetadata()) {
+    // A starting node has no open bucket, and its cluster time is 0.
+    if (!getShard().hasMetadata() || getNowMicros() == 0) {
       return;
     }
     updateTables();

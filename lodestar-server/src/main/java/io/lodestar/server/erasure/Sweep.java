@@ -1,14 +1,13 @@
 package io.lodestar.server.erasure;
 
-import io.lodestar.core.row.DroppedCellRemover;
-import io.lodestar.core.schema.Schema;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.row.DroppedCellRemover;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.erasure.ErasureRecord.Position;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
-import io.lodestar.storage.index.engine.ValueFilter;
 import io.lodestar.storage.wal.WalErasure;
 import java.util.List;
 import java.util.SortedMap;
@@ -33,14 +32,10 @@ final class Sweep {
   private @Nullable WalErasure walErasure;
 
   /**
- * @param buckets all of the table's replicas on the shard. Their indexes must be ready.
- * @param schema a version that all of them have logged, or null if no column is to be removed
- */
-  Sweep(
-      Shard shard,
-      int tableId,
-      List<Bucket> buckets,
-      @Nullable Schema schema, long dueMicros) {
+   * @param buckets all of the table's replicas on the shard. Their indexes must be ready.
+   * @param schema a version that all of them have logged, or null if no column is to be removed
+   */
+  Sweep(Shard shard, int tableId, List<Bucket> buckets, @Nullable Schema schema, long dueMicros) {
     this.shard = shard;
     this.buckets = buckets;
     dropVersion = schema == null ? 0 : DroppedCellRemover.findDropVersion(schema);
@@ -57,7 +52,8 @@ final class Sweep {
       bucket.requestFlush();
     }
     DroppedCellRemover remover = schema == null ? null : DroppedCellRemover.tryCreate(schema);
-indexErasure = shard.getIndex().startErasure(tableId, remover == null ? null : remover::tryRemoveCells);
+    indexErasure =
+        shard.getIndex().startErasure(tableId, remover == null ? null : remover::tryRemoveCells);
   }
 
   long getDueMicros() {

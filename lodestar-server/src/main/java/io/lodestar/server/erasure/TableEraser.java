@@ -1,8 +1,5 @@
 package io.lodestar.server.erasure;
 
-import java.util.Comparator;
-import io.lodestar.core.row.DroppedCellRemover;
-import io.lodestar.core.schema.Schema;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -10,14 +7,18 @@ import io.lodestar.core.history.ErasureOption;
 import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.DroppedCellRemover;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.erasure.ErasureRecord.Position;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.wal.GroupLog;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +46,7 @@ final class TableEraser {
   private @Nullable TableInfo table;
 
   private int dropVersion;
-private boolean isRemoved;
+  private boolean isRemoved;
 
   private @Nullable Sweep sweep;
   private long lastCheckNumber = Long.MIN_VALUE;
@@ -59,7 +60,7 @@ private boolean isRemoved;
 
   void setTable(TableInfo newTable) {
     table = newTable;
-dropVersion = DroppedCellRemover.findDropVersion(newTable.schema());
+    dropVersion = DroppedCellRemover.findDropVersion(newTable.schema());
     ledger.putRecord(tableId, getRecord().withErasureTime(ErasureOption.getMicros(newTable)));
   }
 
@@ -83,8 +84,11 @@ dropVersion = DroppedCellRemover.findDropVersion(newTable.schema());
   /** Records that the files may have values of any age, as after a copy from a peer. */
   void invalidate(long nowMicros) {
     ErasureRecord record = getRecord();
-    // The delay lets one sweep serve many moves.
-    long dueMicros = Math.min(findDueMicros(record), nowMicros + record.erasureMicros() / 8);
+    // The delay lets one sweep serve many moves. A starting node has no time yet, and calls again.
+    long dueMicros =
+        Math.min(
+            findDueMicros(record),
+            nowMicros == 0 ? Long.MAX_VALUE : nowMicros + record.erasureMicros() / 8);
     abortSweep();
     firstTimestamps.clear();
     ledger.putRecord(tableId, ErasureRecord.ofUnknown(record.erasureMicros(), dueMicros));
@@ -129,6 +133,31 @@ dropVersion = DroppedCellRemover.findDropVersion(newTable.schema());
     }
   }
 
+  /** See {@link ShardEraser#findBound}. */
+  Optional<ErasureBound> findBound(ShardInspector.InspectionRequest request) {
+    ErasureRecord record = getRecord();
+    String progress = sweep != null ? sweep.describeProgress() : "has yet to start its next sweep";
+    if (!isValid(record)
+        || buckets.values().stream()
+            .anyMatch(
+                bucket ->
+                    record.dropVersion() < request.dropVersion()
+                        || bucket.getEpoch().number() < request.epochs()[bucket.getBucket()])) {
+      return Optional.of(
+          new ErasureBound(
+              0,
+              progress
+                  + "; it has finished no sweep since the retention was set, a column was dropped, or a replica was moved or repaired"));
+    }
+    return buckets.values().stream()
+        .filter(
+            bucket ->
+                getPosition(record, bucket).offset()
+                    < request.earliestOffsets()[bucket.getBucket()])
+        .map(bucket -> new ErasureBound(getFirstTimestamp(record, bucket), progress))
+        .min(Comparator.comparingLong(ErasureBound::timestampMicros));
+  }
+
   private void checkRecord(long nowMicros) {
     ErasureRecord record = getRecord();
     if (!isValid(record)) {
@@ -146,7 +175,7 @@ dropVersion = DroppedCellRemover.findDropVersion(newTable.schema());
   private boolean isValid(ErasureRecord record) {
     return record.positions() != null
         && record.positions().size() == buckets.size()
-&& (buckets.isEmpty() || record.dropVersion() >= dropVersion)
+        && (buckets.isEmpty() || record.dropVersion() >= dropVersion)
         && buckets.values().stream().allMatch(this::isRecorded);
   }
 
@@ -221,7 +250,9 @@ dropVersion = DroppedCellRemover.findDropVersion(newTable.schema());
   }
 
   private boolean isReady(Bucket bucket) {
-    return bucket.getReadyIndex() != null && !bucket.isAwaitingEpoch() && bucket.getLoggedSchemaVersion() >= dropVersion;
+    return bucket.getReadyIndex() != null
+        && !bucket.isAwaitingEpoch()
+        && bucket.getLoggedSchemaVersion() >= dropVersion;
   }
 
   /** A node keeps a former replica until it is sure that its metadata is current. */

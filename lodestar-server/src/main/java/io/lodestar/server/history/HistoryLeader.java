@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import com.google.common.collect.Lists;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ErasureRpcs;
 import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs;
@@ -20,6 +21,7 @@ import io.lodestar.server.history.commit.TaskWorker;
 import io.lodestar.server.history.commit.TieringRpcs;
 import io.lodestar.server.history.cut.CutPublisher;
 import io.lodestar.server.history.maintenance.CollectionCycle;
+import io.lodestar.server.history.maintenance.ErasureReporter;
 import io.lodestar.server.history.maintenance.TableMaintenance;
 import io.lodestar.server.history.restore.DropRetention;
 import io.lodestar.server.history.restore.RestorableTables;
@@ -149,6 +151,10 @@ final class HistoryLeader {
               damagedTables));
     }
     return problems;
+  }
+
+  CompletableFuture<ErasureRpcs.StatusResponse> computeErasureStatus(String tableName) {
+    return ErasureReporter.computeStatus(context, this::getPublisher, tableName);
   }
 
   CutPublisher getCuts() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ErasureRpcs;
 import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.ErasureOption;
@@ -147,6 +148,8 @@ final class HistoryModule implements ControllerModule {
         HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
     context.registerLeaderRpc(
         HistoryRpcs.PLAN_RESTORES, (request, _) -> getLeader().getRestorer().planRestores(request));
+    context.registerLeaderRpc(
+        ErasureRpcs.GET_STATUS, (request, _) -> getLeader().computeErasureStatus(request.table()));
     context.registerLeaderRpc(
         HistoryRpcs.LIST_RESTORES, (_, _) -> getLeader().getPins().listRestores());
     context.registerLeaderRpc(

@@ -6,6 +6,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.erasure.ShardEraser;
+import io.lodestar.server.erasure.ShardInspector;
 import io.lodestar.server.expiry.ExpiryService;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.commit.RangeRewriter;
@@ -129,6 +130,7 @@ final class Services {
         shard, new ColdHistory(history.getReader(), rebuildExecutor, storage.loop()));
     var auditHistory = new ColdHistory(history.getReader(), auditExecutor, storage.loop());
     AuditService.attachShard(node, shard, auditHistory);
+    ShardInspector.attachShard(node, shard, eraser, auditExecutor);
     var auditor = new ContinuousAuditor(node, shard, auditHistory, disk);
     auditor.registerRpcs();
     auditor.start();

@@ -340,6 +340,30 @@ paths:
                   - $ref: "#/components/schemas/Change"
                   - $ref: "#/components/schemas/Position"
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/erasure-status:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getErasureStatus
+      summary: Tells how far replaced values have left all files. Needs the admin permission.
+      description: A table without a retention gets status 409.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [erased_before, deadline, meets_deadline, obstacles, exclusions]
+                properties:
+                  erased_before:
+                    type: [string, "null"]
+                    format: date-time
+                    description: No file has a value that was deleted, overwritten or dropped before this time. Null if no time can be proven.
+                  deadline: {type: string, format: date-time, description: "Now, less the retention and the erasure time."}
+                  meets_deadline: {type: boolean}
+                  obstacles: {type: array, items: {type: string}, description: What holds `erased_before` back.}
+                  exclusions: {type: array, items: {type: string}, description: Known copies that it does not cover.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/readers:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:

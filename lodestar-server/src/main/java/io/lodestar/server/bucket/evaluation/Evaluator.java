@@ -1,6 +1,5 @@
 package io.lodestar.server.bucket.evaluation;
 
-import io.lodestar.core.row.DroppedCellRemover;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteWriter;
@@ -12,6 +11,7 @@ import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.protocol.WriterCommands;
+import io.lodestar.core.row.DroppedCellRemover;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.log.EntryBuilder;
@@ -47,14 +47,14 @@ public final class Evaluator {
   private final RowReader before;
   private final ImageWriter images;
   private final @Nullable DroppedCellRemover droppedCells;
-private final RowImage current = new RowImage();
+  private final RowImage current = new RowImage();
 
   public Evaluator(Schema schema) {
     this.schema = schema;
     operation = new OperationReader(schema);
     before = new RowReader(schema);
     images = new ImageWriter(schema, operation);
-droppedCells = DroppedCellRemover.tryCreate(schema);
+    droppedCells = DroppedCellRemover.tryCreate(schema);
   }
 
   public Schema getSchema() {
@@ -242,8 +242,9 @@ droppedCells = DroppedCellRemover.tryCreate(schema);
   }
 
   private boolean findRow(Target target, long keyHash, byte[] array, int offset, int length) {
-    boolean isFound = target.overlay().find(keyHash, array, offset, length, current)
-|| target.rows().find(array, offset, length, current);
+    boolean isFound =
+        target.overlay().find(keyHash, array, offset, length, current)
+            || target.rows().find(array, offset, length, current);
     if (droppedCells != null && isFound && current.exists()) {
       removeDroppedCells(droppedCells);
     }

@@ -2,10 +2,16 @@ package io.lodestar.server.history.maintenance;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.maintenance.CollectionTask;
+import io.lodestar.history.maintenance.ErasurePolicy;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.Segment;
 import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.history.commit.LeaderContext;
 import io.lodestar.server.history.commit.TablePublisher;
@@ -16,6 +22,7 @@ import io.lodestar.server.history.state.HistoryCommand;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +81,16 @@ public final class CollectionCycle {
         context.getState().getRestores().listPinnedHeads(publisher.getTable().uuid());
     switch (progress.phase()) {
       case IDLE -> {
-        if (sequence > fence || !pinnedHeads.containsAll(progress.pinnedHeads())) {
-          runStep(enterPhase(Phase.AWAITING_WRITERS, sequence, null, List.of()));
+        if (sequence > fence
+            || !pinnedHeads.containsAll(progress.pinnedHeads())
+            || isDueForErasure(progress)) {
+          runStep(
+              enterPhase(
+                  Phase.AWAITING_WRITERS,
+                  sequence,
+                  null,
+                  List.of(),
+                  findOldestTimestamp(commit.head())));
         }
       }
       case AWAITING_WRITERS -> {
@@ -86,7 +101,7 @@ public final class CollectionCycle {
         if (publisher.getState().getFence() < fence) {
           runStep(context.propose(new HistoryCommand.RaiseFence(publisher.getTable().id(), fence)));
         } else if (!hasAcceptedFileBefore(fence)) {
-          runStep(enterPhase(Phase.AWAITING_READERS, fence, commit.headName(), List.of()));
+          runStep(enterPhase(Phase.AWAITING_READERS, fence, commit.headName(), List.of(), 0));
         }
       }
       case AWAITING_READERS -> {
@@ -102,16 +117,50 @@ public final class CollectionCycle {
     }
   }
 
+  /** A late upload or the end of another cluster's pin leaves garbage without a commit. */
+  private boolean isDueForErasure(CollectionProgress progress) {
+    Retention retention = Retention.of(publisher.getTable());
+    return retention.isErased()
+        && context.getController().getAgeMicros() - progress.startAgeMicros()
+            >= retention.erasureMicros() / 8;
+  }
+
+  /**
+   * Returns a time before which neither {@code head} nor an accepted file has a replaced value or a
+   * dropped column, or 0.
+   */
+  private long findOldestTimestamp(Head head) {
+    TableMetadata table = context.getController().getMetadata().tables().get(head.table().id());
+    if (table == null
+        || table.info().schema().getVersion() > head.table().schema().getVersion()
+        || ErasurePolicy.hasDroppedColumn(head)) {
+      return 0;
+    }
+    return LongStream.concat(
+            head.segments().stream().mapToLong(Segment::minTimestamp),
+            publisher.getState().getAcceptedFiles().stream()
+                .flatMap(file -> file.ranges().stream())
+                .mapToLong(FileRange::minTimestamp))
+        .reduce(context.getTimeMicros(), Math::min);
+  }
+
   private CompletableFuture<Empty> collectGarbage(
       CollectionProgress progress, CollectionTask task) {
     return dispatcher
         .submitTask(task)
-        .thenCompose(_ -> enterPhase(Phase.IDLE, task.fence(), null, task.pinnedHeads()))
+        .thenCompose(
+            result ->
+                enterPhase(
+                    Phase.IDLE,
+                    task.fence(),
+                    null,
+                    task.pinnedHeads(),
+                    result.keptGarbage() ? 0 : Long.MAX_VALUE))
         .exceptionallyCompose(
             failure ->
                 countElapsedLifetimes(progress) < MAX_LIFETIME_COUNT
                     ? CompletableFuture.failedFuture(failure)
-                    : enterPhase(Phase.AWAITING_WRITERS, task.fence(), null, List.of()));
+                    : enterPhase(Phase.AWAITING_WRITERS, task.fence(), null, List.of(), 0));
   }
 
   private double countElapsedLifetimes(CollectionProgress progress) {
@@ -120,10 +169,19 @@ public final class CollectionCycle {
   }
 
   private CompletableFuture<Empty> enterPhase(
-      Phase phase, long fence, @Nullable String head, List<String> pinnedHeads) {
+      Phase phase,
+      long fence,
+      @Nullable String head,
+      List<String> pinnedHeads,
+      long maxErasedMicros) {
     var progress =
         new CollectionProgress(
-            phase, fence, head, context.getController().getAgeMicros(), pinnedHeads);
+            phase,
+            fence,
+            head,
+            context.getController().getAgeMicros(),
+            pinnedHeads,
+            maxErasedMicros);
     return context.propose(
         new HistoryCommand.AdvanceCollection(publisher.getTable().id(), progress));
   }

@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param head the head that the collection keeps, while it awaits readers
  * @param startAgeMicros the controller's age when {@code phase} began
  * @param pinnedHeads the heads that the last collection spared, if idle
+ * @param maxErasedMicros what this step contributes to {@link HistoryErasure}, or 0 in earlier
+ *     releases
  */
 public record CollectionProgress(
-    Phase phase, long fence, @Nullable String head, long startAgeMicros, List<String> pinnedHeads) {
+    Phase phase,
+    long fence,
+    @Nullable String head,
+    long startAgeMicros,
+    List<String> pinnedHeads,
+    long maxErasedMicros) {
   /** The first commit leaves no garbage. */
   public static final CollectionProgress INITIAL =
-      new CollectionProgress(Phase.IDLE, 1, null, 0, List.of());
+      new CollectionProgress(Phase.IDLE, 1, null, 0, List.of(), 0);
 
   public enum Phase {
     IDLE,

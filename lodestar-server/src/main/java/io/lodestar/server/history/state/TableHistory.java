@@ -20,14 +20,18 @@ import org.jspecify.annotations.Nullable;
  * {@link RpcException} and changes nothing.
  */
 public final class TableHistory {
-  /** The stored form. The last two fields are null before format version 4. */
+  /**
+   * The stored form. The collection and the lost objects are null before format version 4, and the
+   * erasure before 5.
+   */
   public record Snapshot(
       Marker published,
       List<ChangelogFile> acceptedFiles,
       int[] epochs,
       long fence,
       @Nullable CollectionProgress collection,
-      @Nullable List<LostObject> lostObjects) {}
+      @Nullable List<LostObject> lostObjects,
+      @Nullable HistoryErasure erasure) {}
 
   /** Bounds the state while the blob store takes uploads but commits fail. */
   private static final int MAX_ACCEPTED_RANGE_COUNT = 200_000;
@@ -52,6 +56,7 @@ public final class TableHistory {
 
   private CollectionProgress collection;
   private List<LostObject> lostObjects;
+  private HistoryErasure erasure;
 
   public TableHistory(int bucketCount) {
     this(
@@ -61,7 +66,8 @@ public final class TableHistory {
             new int[bucketCount],
             0,
             null,
-            null));
+            null,
+            HistoryErasure.NEW_TABLE));
   }
 
   public TableHistory(Snapshot snapshot) {
@@ -71,11 +77,12 @@ public final class TableHistory {
     fence = snapshot.fence();
     collection = Objects.requireNonNullElse(snapshot.collection(), CollectionProgress.INITIAL);
     lostObjects = Objects.requireNonNullElse(snapshot.lostObjects(), List.of());
+    erasure = Objects.requireNonNullElse(snapshot.erasure(), HistoryErasure.UNKNOWN);
     snapshot.acceptedFiles().forEach(this::addFile);
   }
 
   public Snapshot createSnapshot() {
-    return new Snapshot(published, acceptedFiles, epochs, fence, collection, lostObjects);
+    return new Snapshot(published, acceptedFiles, epochs, fence, collection, lostObjects, erasure);
   }
 
   public long getFence() {
@@ -88,6 +95,13 @@ public final class TableHistory {
 
   void setCollection(CollectionProgress progress) {
     collection = progress;
+    erasure = erasure.withProgress(progress);
+    // They may have been accepted since the leader's proposal.
+    acceptedFiles.forEach(file -> erasure = erasure.withFile(file));
+  }
+
+  public HistoryErasure getErasure() {
+    return erasure;
   }
 
   public List<LostObject> getLostObjects() {
@@ -208,6 +222,7 @@ public final class TableHistory {
     if (!marker.head().equals(published.head())) {
       // The lost majority may have collected the head that this collection keeps.
       collection = CollectionProgress.INITIAL;
+      erasure = HistoryErasure.UNKNOWN;
     }
     published = marker;
     acceptedFiles.clear();
@@ -233,6 +248,7 @@ public final class TableHistory {
 
   private void addFile(ChangelogFile file) {
     acceptedFiles.add(file);
+    erasure = erasure.withFile(file);
     acceptedRangeCount += file.ranges().size();
     acceptedBytes += estimateJsonBytes(file);
     file.ranges().forEach(range -> acceptedOffsets[range.bucket()] = range.endOffset());

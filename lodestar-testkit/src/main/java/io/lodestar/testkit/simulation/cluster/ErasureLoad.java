@@ -1,10 +1,13 @@
 package io.lodestar.testkit.simulation.cluster;
 
-import io.lodestar.client.Admin;
-import io.lodestar.core.schema.SchemaChange;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Admin;
 import io.lodestar.client.Assignment;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Row;
@@ -13,8 +16,11 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.core.admin.ErasureStatus;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.RowCursor;
@@ -37,7 +43,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,12 +63,12 @@ public final class ErasureLoad {
   private static final int ROWS_PER_EMPLOYER = 16;
 
   private static final long LIVE = Long.MAX_VALUE;
-private static final int NO_PHONE = -1;
+  private static final int NO_PHONE = -1;
 
   /** The ids of a row's values. */
   private record Person(int email, int address, int employer, int phone) {
     /** Omits the phone, which no other row shares and which can be dropped. */
-IntStream streamValueIds() {
+    IntStream streamValueIds() {
       return IntStream.of(email, address, employer);
     }
   }
@@ -73,6 +78,7 @@ IntStream streamValueIds() {
   private final SplittableRandom random;
   private final ValueSearcher searcher;
   private final Table table;
+  private final Admin admin;
 
   /** The rows without a write in progress. */
   private final List<Person> idleRows = new ArrayList<>();
@@ -90,13 +96,14 @@ IntStream streamValueIds() {
   private int insertCount;
   private int pendingCount;
   private boolean isWriting;
-private boolean hasPhoneColumn = true;
+  private boolean hasPhoneColumn = true;
 
   public ErasureLoad(SimulatedCluster cluster, int bucketCount, Map<String, String> options) {
     this.cluster = cluster;
     simulation = cluster.getSimulation();
     random = simulation.getRandom().split();
     searcher = new ValueSearcher(random);
+    admin = cluster.startClient(SimulatedCluster.TIMEOUT).client().getAdmin();
     TableSpec spec =
         TableSpec.of(TABLE_NAME, Schema.parse(COLUMNS, "email"))
             .withBucketCount(bucketCount)
@@ -132,10 +139,9 @@ private boolean hasPhoneColumn = true;
   public void dropPhoneColumn() {
     hasPhoneColumn = false;
     waitForResults();
-    Admin admin = cluster.startClient(SimulatedCluster.TIMEOUT).client().getAdmin();
+
     await(admin.alterColumnsAsync(TABLE_NAME, new SchemaChange.DropColumn("phone")));
     phones.stream().forEach(this::markRemoved);
-    
   }
 
   /** Deletes the rows of the first employer, whose name is in the first symbol tables. */
@@ -173,8 +179,44 @@ private boolean hasPhoneColumn = true;
                         }));
   }
 
+  /** Fetches the status, and fails if a file contradicts it. */
+  @CanIgnoreReturnValue
+  public ErasureStatus checkStatus() {
+    return requireNonNull(await(submitStatusCheck()), "the status is unavailable");
+  }
+
+  /** Like {@link #checkStatus}, without waiting. Completes with null if the call fails. */
+  public CompletableFuture<@Nullable ErasureStatus> submitStatusCheck() {
+    List<MemoryDisk> disks = listDisks();
+    return admin
+        .getErasureStatusAsync(TABLE_NAME)
+        .handle(
+            (status, failure) -> {
+              if (failure != null) {
+                RecordingClient.checkFailure(
+                    simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
+              } else if (status.erasedBefore() != null && listDisks().equals(disks)) {
+                // Otherwise a node has got an earlier copy of its disk since it answered.
+                checkErasedBefore(
+                    Timestamps.toMicros(status.erasedBefore()), "the status is " + status);
+              }
+              return status;
+            });
+  }
+
+  private List<MemoryDisk> listDisks() {
+    return cluster.getNodes().stream().map(SimulatedNode::getDisk).toList();
+  }
+
   /** Fails unless the search finds each live value in the blob store and on each replica's disk. */
   public void checkLiveValuesAreFound() {
+    // A drain and a lost node together can leave a bucket with fewer replicas than it should have.
+    int minVoterCount =
+        IntStream.range(0, getTable().bucketCount())
+            .map(bucket -> cluster.listVoters(getTable().getGroupId(bucket)).size())
+            .min()
+            .orElseThrow();
+    checkState(minVoterCount > 0, "a bucket of '%s' has no leader", TABLE_NAME);
     Multiset<Integer> nodeCounts = HashMultiset.create();
     for (SimulatedNode node : cluster.getNodes()) {
       findValues(readDisk(node)).stream().forEach(nodeCounts::add);
@@ -182,13 +224,17 @@ private boolean hasPhoneColumn = true;
     BitSet blobValueIds = findValues(cluster.getBlobs().getObjects());
     for (int valueId = 0; valueId < removalMicros.size(); valueId++) {
       if (removalMicros.get(valueId) == LIVE
-          && (!blobValueIds.get(valueId)
-              || nodeCounts.count(valueId) < getTable().replicaCount())) {
+          && (!blobValueIds.get(valueId) || nodeCounts.count(valueId) < minVoterCount)) {
         throw new PromiseViolation(
             "erasure: the live value %s is on %s disks, and isInBlobStore=%s",
             valueId, nodeCounts.count(valueId), blobValueIds.get(valueId));
       }
     }
+  }
+
+  /** Returns how many values, live or not, the disk of {@code node} has. */
+  public int countValues(SimulatedNode node) {
+    return findValues(readDisk(node)).cardinality();
   }
 
   /** Compares lookups and the rows of history with the acknowledged writes. */
@@ -301,21 +347,23 @@ private boolean hasPhoneColumn = true;
     }
     var updated = new Person(row.email(), createValue(), row.employer(), row.phone());
     Assignment address = Assignment.setValue("address", searcher.getValue(updated.address()));
-    submitWrite( Write.update(toKey(row.email()), address), row, updated);
+    submitWrite(Write.update(toKey(row.email()), address), row, updated);
   }
 
   private void insertRow() {
     if (insertCount++ % ROWS_PER_EMPLOYER == 0) {
       employer = createValue();
     }
-    var person = new Person(createValue(), createValue(), employer, hasPhoneColumn ? createValue() : NO_PHONE);
+    var person =
+        new Person(
+            createValue(), createValue(), employer, hasPhoneColumn ? createValue() : NO_PHONE);
     Row row = toRow(person);
-    submitWrite( Write.upsert(row), null, person);
+    submitWrite(Write.upsert(row), null, person);
   }
 
   private void deleteRow(Person row) {
     deletedEmails.add(row.email());
-    submitWrite( Write.delete(toKey(row.email())), row, null);
+    submitWrite(Write.delete(toKey(row.email())), row, null);
   }
 
   private void submitWrite(Write write, @Nullable Person before, @Nullable Person after) {
@@ -330,7 +378,11 @@ private boolean hasPhoneColumn = true;
               if (before != null) {
                 before.streamValueIds().forEach(this::removeReference);
               }
-              if (after != null) { idleRows.add(after); } else if (before != null && before.phone() != NO_PHONE) { markRemoved(before.phone()); }
+              if (after != null) {
+                idleRows.add(after);
+              } else if (before != null && before.phone() != NO_PHONE) {
+                markRemoved(before.phone());
+              }
             });
   }
 
@@ -363,7 +415,8 @@ private boolean hasPhoneColumn = true;
   }
 
   private void markRemoved(int valueId) {
-    removalMicros.set(valueId, Math.min(removalMicros.get(valueId), simulation.getTrueTimeMicros()));
+    removalMicros.set(
+        valueId, Math.min(removalMicros.get(valueId), simulation.getTrueTimeMicros()));
   }
 
   private Row toKey(int email) {
@@ -371,15 +424,17 @@ private boolean hasPhoneColumn = true;
   }
 
   private Row toRow(Person person) {
-    Row row = toKey(person.email())
-        .withValue("address", searcher.getValue(person.address()))
-        .withValue("employer", searcher.getValue(person.employer()))
-        
-        .withValue("visits", 1L)
-        .withValue("note", NOTE);
-if (person.phone() == NO_PHONE) { return row; }
-phones.set(person.phone());
-return row.withValue("phone", searcher.getValue(person.phone()));
+    Row row =
+        toKey(person.email())
+            .withValue("address", searcher.getValue(person.address()))
+            .withValue("employer", searcher.getValue(person.employer()))
+            .withValue("visits", 1L)
+            .withValue("note", NOTE);
+    if (person.phone() == NO_PHONE) {
+      return row;
+    }
+    phones.set(person.phone());
+    return row.withValue("phone", searcher.getValue(person.phone()));
   }
 
   private void waitForResults() {

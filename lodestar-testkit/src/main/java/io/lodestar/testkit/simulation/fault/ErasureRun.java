@@ -1,6 +1,9 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.core.admin.ErasureStatus;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.PromiseViolation;
 import io.lodestar.testkit.simulation.cluster.AuditChecker;
 import io.lodestar.testkit.simulation.cluster.AuditTimeout;
 import io.lodestar.testkit.simulation.cluster.ErasureLoad;
@@ -11,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,22 +69,40 @@ final class ErasureRun {
       people.startWrites(Duration.ofMillis(RandomRun.pick(random, 50, 300, 2000)));
       people.deleteOldestRows();
       simulation.runFor(retention.minusSeconds(1));
-if (random.nextInt(3) == 0) { simulation.runFor(Duration.ofSeconds(random.nextInt(15))); people.dropPhoneColumn(); }
+      if (random.nextInt(3) == 0) {
+        simulation.runFor(Duration.ofSeconds(random.nextInt(15)));
+        people.dropPhoneColumn();
+      }
       var load = new RandomLoad(simulation, workload, SHAPE);
       var faults =
           new FaultSchedule(
               cluster, workload, kinds, Duration.ofMillis(RandomRun.pick(random, 800, 2000, 4000)));
-      simulation.runFor(Duration.ofSeconds(random.nextInt(15, 40)));
+      CompletableFuture<?> statusCheck = CompletableFuture.completedFuture(Empty.INSTANCE);
+      for (int step = random.nextInt(5, 13); step > 0; step--) {
+        if (statusCheck.isDone()) {
+          statusCheck.join();
+          statusCheck = people.submitStatusCheck();
+        }
+        simulation.runFor(Duration.ofSeconds(3));
+      }
       faults.stop();
       load.stop();
       people.stopWrites();
       workload.verify();
+      simulation.await("the status arrives", SimulatedCluster.TIMEOUT, statusCheck);
 
       // Changes that a fault has kept from history start their retention only now.
-      simulation.runFor(retention.plus(ERASURE_TIME));
+      for (int step = 0; step < 4; step++) {
+        simulation.runFor(retention.plus(ERASURE_TIME).dividedBy(4));
+        people.checkStatus();
+      }
       people.checkErasedBefore(
           simulation.getTrueTimeMicros(),
           "the retention and the erasure time have passed without a fault");
+      ErasureStatus status = people.checkStatus();
+      if (!status.meetsDeadline()) {
+        throw new PromiseViolation("erasure: the final status is %s", status);
+      }
       people.checkLiveValuesAreFound();
       people.checkRows();
       audits.verifyAndStop(AuditTimeout.computeTimeout(cluster, workload.getTable(), 1 << 20));
