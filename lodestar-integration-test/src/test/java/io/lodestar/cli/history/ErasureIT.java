@@ -1,5 +1,6 @@
 package io.lodestar.cli.history;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.BitSet;
 import io.lodestar.cli.CliRun;
