@@ -1,37 +1,39 @@
 package io.lodestar.cli.history;
 
-import java.net.URI;
-import java.util.ArrayList;
-import java.util.BitSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.ClientConfig;
-import io.lodestar.launcher.ClusterSpec;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.lodestar.launcher.LocalNode;
 import io.lodestar.client.Lodestar;
-import java.util.Map;
-import java.nio.file.Path;
-import io.lodestar.launcher.Polling;
-import io.lodestar.launcher.ProcessCluster;
-import com.google.common.io.Resources;
 import io.lodestar.client.Row;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.core.schema.SchemaChange;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.lodestar.testkit.verify.ValueSearcher;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.SchemaChange;
+import io.lodestar.launcher.ClusterSpec;
+import io.lodestar.launcher.LocalNode;
+import io.lodestar.launcher.Polling;
+import io.lodestar.launcher.ProcessCluster;
+import io.lodestar.testkit.verify.ValueSearcher;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Searches the files of real nodes for values that the erasure status reports as erased. */
 class ErasureIT {
   private static final String TABLE = "people";
@@ -58,13 +60,22 @@ class ErasureIT {
                     "wal.segment-size", "256KiB",
                     "wal.compression", "true"));
     try (ProcessCluster cluster = ProcessCluster.start(directory, spec);
-        Lodestar client = Lodestar.connectToCluster(ClientConfig.of(cluster.getServers()).withRequestTimeout(ModelTable.TIMEOUT))) {
-      Schema schema = Schema.parse("email BYTES, employer BYTES, phone BYTES, note STRING", "email");
+        Lodestar client =
+            Lodestar.connectToCluster(
+                ClientConfig.of(cluster.getServers()).withRequestTimeout(ModelTable.TIMEOUT))) {
+      Schema schema =
+          Schema.parse("email BYTES, employer BYTES, phone BYTES, note STRING", "email");
       Table table =
           client.createTable(
-              TableSpec.of(TABLE, schema).withBucketCount(4).withOptions(Map.of("retention", "1s", "erasure-time", "10s")));
+              TableSpec.of(TABLE, schema)
+                  .withBucketCount(4)
+                  .withOptions(Map.of("retention", "1s", "erasure-time", "10s")));
       insertRows(table);
-      applyWrites(table, rows.subList(0, DELETED_ROW_COUNT).stream().map(row -> Write.delete(toKey(row))).toList());
+      applyWrites(
+          table,
+          rows.subList(0, DELETED_ROW_COUNT).stream()
+              .map(row -> Write.delete(toKey(row)))
+              .toList());
       client.getAdmin().alterColumns(TABLE, new SchemaChange.DropColumn("phone"));
       Instant removalTime = Instant.now();
       cluster.killNode(3);
@@ -80,11 +91,16 @@ class ErasureIT {
           });
 
       List<Row> scannedRows = new ArrayList<>();
-table.refreshInfo();
-table.newScan().forEachRow(scannedRows::add);
-assertThat(scannedRows).hasSize(ROW_COUNT - DELETED_ROW_COUNT);
+      table.refreshInfo();
+      table.newScan().forEachRow(scannedRows::add);
+      assertThat(scannedRows).hasSize(ROW_COUNT - DELETED_ROW_COUNT);
       CliRun.run("", "audit", TABLE, "--server", cluster.getServers()).expectExitCode(0);
-      verifyStatus(CliRun.run("", "table", "erasure-status", TABLE, "--server", cluster.getServers()).expectExitCode(0).getLines().getFirst(), removalTime);
+      verifyStatus(
+          CliRun.run("", "table", "erasure-status", TABLE, "--server", cluster.getServers())
+              .expectExitCode(0)
+              .getLines()
+              .getFirst(),
+          removalTime);
       verifyStatus(fetchStatus(cluster), removalTime);
       cluster.getNodes().forEach(LocalNode::kill);
       for (LocalNode node : cluster.getNodes()) {
@@ -121,12 +137,20 @@ assertThat(scannedRows).hasSize(ROW_COUNT - DELETED_ROW_COUNT);
   }
 
   private static JsonNode fetchStatus(ProcessCluster cluster) throws IOException {
-    var uri = URI.create("http://" + cluster.getNode(1).getHttpAddress() + "/v1/tables/" + TABLE + "/erasure-status");
+    var uri =
+        URI.create(
+            "http://"
+                + cluster.getNode(1).getHttpAddress()
+                + "/v1/tables/"
+                + TABLE
+                + "/erasure-status");
     return CliRun.parseJson(Resources.toString(uri.toURL(), StandardCharsets.UTF_8));
   }
 
   private static void verifyStatus(JsonNode status, Instant removalTime) {
-    assertThat(status.fieldNames()).toIterable().containsExactly("erased_before", "deadline", "meets_deadline", "obstacles", "exclusions");
+    assertThat(status.fieldNames())
+        .toIterable()
+        .containsExactly("erased_before", "deadline", "meets_deadline", "obstacles", "exclusions");
     assertThat(Instant.parse(status.get("erased_before").asText())).isAfter(removalTime);
     assertThat(status.get("obstacles")).isNotEmpty();
     assertThat(status.get("exclusions")).isEmpty();

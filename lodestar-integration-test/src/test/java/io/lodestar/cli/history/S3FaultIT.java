@@ -67,11 +67,12 @@ class S3FaultIT {
     ClusterSpec spec = createSpec().withSettings(ModelTable.FAST_HISTORY);
     try (ProcessCluster cluster = ProcessCluster.start(directory, spec)) {
       try (ModelTable model = ModelTable.create(cluster, "people", Map.of("retention", "1h"))) {
-  model.writeRandomRows(100);
-  model.awaitColdOnly();
-  assertThat(model.getClient().getAdmin().getErasureStatus("people").obstacles()).anyMatch(obstacle -> obstacle.contains("the S3 bucket is versioned"));
-}
-String freedPrefix = purgeNewTable(cluster, "freed");
+        model.writeRandomRows(100);
+        model.awaitColdOnly();
+        assertThat(model.getClient().getAdmin().getErasureStatus("people").obstacles())
+            .anyMatch(obstacle -> obstacle.contains("the S3 bucket is versioned"));
+      }
+      String freedPrefix = purgeNewTable(cluster, "freed");
       assertThat(s3.listVersionKeys()).noneMatch(key -> key.startsWith(freedPrefix));
 
       s3.setFaultInjector(
