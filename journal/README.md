@@ -173,6 +173,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The 30-minute soak](soak.md)
 - [Restoring the tests that were eased](eased-tests.md)
 - [An independent check of release 0.4.0](independent-check-0.4.0.md)
+- [The checks before release 0.4.0](release-0.4.0.md)
 
 ## Reviews
 

@@ -12,7 +12,17 @@ One run each, with all checkers. The nodes and the generator shared six cores wi
 | `second-loss`, at that scale: a second node is killed 10 s after the repair may begin | **21 of 140 buckets lost their majority,** about as many as had both nodes, so the repair had saved few or none. Their 71,389 requests failed. The others kept serving, and the running checks found no violation. The final comparison needs all buckets, and did not run. A rebuild of the command also took CPU time. |
 | `workloads/reconnect.yaml`: 600 clients, twice | No failed request and no violation. **The stalls of 5.4 and 2.5 s miss the limit of 2 s.** |
 
-The [earlier run](send-window.md#results) of the second loss failed no request. Why this one lost majorities was not traced; a repair that is short of CPU time would explain it.
+The [earlier run](send-window.md#results) of the second loss failed no request. A trace of each change of voters, on `5fd7ce097` and the same six cores, explains the difference:
+
+| Seconds after `repair.delay` | 1 | 3 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|
+| Of 60 buckets, those with three voters again | 0 | 10 | 15 | 17 | 40 | 60 |
+
+The controller and the leaders added all learners within a second. A learner votes once it has the untiered log, here about 250 kB per bucket. Each shard sends those logs in turns of 16 KiB, one at a time, and on the saturated cores a turn took about 25 ms.
+So most learners finish together, at the end. That run had 2 s to spare before the second kill, and lost no majority. The failed run had about twice the machine's load, and a repair that is a third slower saves hardly any bucket by then. That run itself was not repeated.
+
+**The window is inherent.** Until the third voter has the log, two of three replicas are gone, and only waiting keeps the acknowledged writes safe. The buckets return with either node, which `CollapseScenarioTest` checks.
+Sending one learner's log after the other would halve the mean duration of the copy. It was not built: with the default `repair.delay` of 10 minutes, it would shorten the window from 607 to 604 s.
 
 ## Simulated
 

@@ -64,7 +64,7 @@ In seed 70000466 a node was killed within the checker's millisecond between two 
 
 `bin/test-upgrade` ran on 6 cores of a busy machine, which held three nodes and all loads. Its latencies say nothing about the product: in one run the generator itself was up to 5.8 s late.
 
-No run has passed the script yet: each time, the loads ended before the last of the extra restarts after the finalization, or within seconds of it. The default is now 600 s, which has not been run.
+The script [has since passed](release-0.4.0.md#the-rolling-upgrade). The first runs did not: each time, the loads ended before the last of the extra restarts after the finalization, or within seconds of it. The default is now 600 s.
 In the two runs that went on to their checks, the three rolls and the finalization were under all loads.
 
 | | 400 s | 480 s, commit `826641963` |

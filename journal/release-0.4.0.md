@@ -1,0 +1,40 @@
+# The checks before release 0.4.0
+
+A developer (a model) ran these on 6 cores of a shared machine with 32, at load averages of 50 to 80. No latency here describes the product.
+
+## The rolling upgrade
+
+`bin/test-upgrade` passed with 600 s of load, on `8f9b22f2f`. Its twelve restarts and the finalization took the first 310 s. The promise check and the benchmark found no violation, and Flink's copy had all 120,000 rows without a restart of a job.
+
+| Client | Failed writes | When |
+|---|---|---|
+| The benchmark, at 5,000 writes/s | 0 | |
+| Java | 0 of 143,119 | |
+| The command line, with a timeout of 4 s | 0 of 19,655 | |
+| Java, with a timeout of 700 ms | 467 of 133,086 | 166 in the first 20 s, before any restart. Nearly all others within 3 s of five of the twelve stops. |
+| HTTP, refused | 2,144 of 70,955 | While the node that the client had drawn was down |
+| HTTP, unknown outcome | 300 of 70,955 | In the 4 s before a restarted node was ready |
+
+**The HTTP failures are the client's.** It draws one of the three nodes for each request, and never asks `/ready`. A starting node holds requests until it can serve them, which outlasted that client's timeout of 3 s. One request ended early with an unknown outcome, during a stop, as the [known reset](bugs/graceful-stop-resets-connections.md) would cause.
+
+**The short timeouts met saturated cores.** The six cores were under 1% idle, and each node's threads waited for a core 2.6 times as long as they ran. The two longest stalls, of 3.7 and 1.5 s, were queues on a node whose JVM was 15 s old, when it took over half of a stopping node's buckets.
+
+## The data of killed releases
+
+`bin/test-killed-release` loaded three nodes of each release for 45 s, with about 4,000 recorded writes/s beside the warm-up of the main job, and killed them with SIGKILL.
+
+| Release | Acknowledged writes, all found by `5fd7ce097` |
+|---|---|
+| `ee12a0a` | 177,001 |
+| `4e0750cc` | 170,572 |
+| `d0593090` | 166,653 |
+
+Each time, the audit of all 206 buckets found no difference.
+
+## Bugs
+
+- [Elections outlasted their terms on slow disks](bugs/stalling-controller-exceeds-history-lag.md).
+- [A cut had a lower bound of the time as its upper bound](bugs/cut-with-unverified-time.md).
+- [A node with an old disk got new formats during a finalization](bugs/old-disk-during-finalization.md).
+- The [lost majorities in a second loss](collapse-cases.md#on-real-processes) are no bug.
+- The simulator's cancellation of a drain could overtake the drain, which then stayed. A drain now carries the metadata version, as the real client's does. `FaultScheduleTest` failed with 5 of 8 seeds before.
