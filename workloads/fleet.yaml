@@ -19,6 +19,6 @@ readers: # All columns of every change are more than one machine's network carri
   - {count: 7, projection: c}
   - {count: 7, projection: d}
 # One machine can neither verify the whole stream nor scan 1.4 billion changes every minute.
-checks: {verifiers: 10, threads: 2, max_scanned_buckets: 6}
+checks: {verifiers: 10, threads: 2, max_scanned_buckets: 10}
 limits: {lookup_p99: 30ms, lookup_p999: null, write_p99: 60ms, delivery_p99: 150ms, history_lag: 2m, request_stall: 2s}
 cluster: {nodes: 60}

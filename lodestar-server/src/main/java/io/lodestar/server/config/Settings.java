@@ -157,7 +157,7 @@ public final class Settings {
           "shards.pinned",
           SettingType.BOOLEAN,
           "true",
-          "Whether each shard and each network thread gets a core to itself. Background work then runs only on idle cores until it is overdue. It needs Linux, no CPU quota, and a quarter of the cores left for other threads. Turn it off if the node shares its cores with other processes.");
+          "Whether each shard and each network thread gets a core to itself. Background work then runs only on idle cores until it is overdue. It needs Linux, no CPU quota, and a quarter of the cores left for other threads. It is suspended while other processes and the host of a VM take over 15% of the cores.");
 
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       define(

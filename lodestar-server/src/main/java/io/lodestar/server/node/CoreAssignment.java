@@ -6,8 +6,6 @@ import io.lodestar.storage.disk.SystemCalls;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gives each network thread and each shard a core, on which it never waits for a time slice to end.
@@ -19,7 +17,6 @@ record CoreAssignment(
   static final String SHARD_LOOP_PREFIX = "shard-";
   static final String NETWORK_LOOP_PREFIX = "network-";
 
-  private static final Logger LOG = LoggerFactory.getLogger(CoreAssignment.class);
   private static final CoreAssignment UNPINNED =
       new CoreAssignment(List.of(), List.of(), List.of());
 
@@ -62,45 +59,13 @@ record CoreAssignment(
     return !shardCores.isEmpty();
   }
 
-  /**
-   * Moves the existing threads off the network threads' cores, and the JVM's own off the shards'
-   * too. HTTP may use the shards' cores, since one core would halve its rate.
-   */
-  void pinProcess() {
-    List<Integer> cores =
-        networkCores.isEmpty() ? otherCores : concatCores(List.of(otherCores, shardCores));
-    if (isPinned() && CpuAffinity.pinProcess(cores)) {
-      LOG.info("Shards run on the cores {}, and network threads on {}", shardCores, networkCores);
-      for (String namePrefix : List.of("Shenandoah", "C1 Compiler", "C2 Compiler")) {
-        ThreadClass.listThreadIds(namePrefix).forEach(id -> CpuAffinity.pinThread(id, otherCores));
-      }
-      // A failover invalidates compiled code, whose recompilation would take the other cores.
-      ThreadClass.BACKLOGGED.assignToThreads("C2 Compiler");
-    }
+  /** Returns the cores that are not the ones on which lookups are answered. */
+  List<Integer> listSharedCores() {
+    return networkCores.isEmpty() ? otherCores : concatCores(List.of(otherCores, shardCores));
   }
 
-  void pinLoopThread(String loopName) {
-    pinToIndexedCore(loopName, SHARD_LOOP_PREFIX, shardCores);
-    pinToIndexedCore(loopName, NETWORK_LOOP_PREFIX, networkCores);
-  }
-
-  /** A thread would otherwise inherit the cores of the one that has started it. */
-  void pinThread(ThreadClass threadClass) {
-    if (isPinned()) {
-      CpuAffinity.pinCurrentThread(
-          threadClass == ThreadClass.IDLE || threadClass == ThreadClass.OVERDUE
-              ? concatCores(List.of(otherCores, shardCores, networkCores))
-              : otherCores);
-    }
-  }
-
-  private static void pinToIndexedCore(String loopName, String prefix, List<Integer> cores) {
-    if (loopName.startsWith(prefix)) {
-      int index = Integer.parseInt(loopName.substring(prefix.length()));
-      if (index < cores.size()) {
-        CpuAffinity.pinCurrentThread(List.of(cores.get(index)));
-      }
-    }
+  List<Integer> listAllCores() {
+    return concatCores(List.of(otherCores, shardCores, networkCores));
   }
 
   private static List<Integer> concatCores(List<List<Integer>> coreLists) {

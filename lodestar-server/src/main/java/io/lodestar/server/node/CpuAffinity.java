@@ -29,7 +29,14 @@ public final class CpuAffinity {
 
   private static final int SCHED_SETAFFINITY = SystemCalls.selectConstant(203, 122);
 
+  private static final int GETTID = SystemCalls.selectConstant(186, 178);
+
   private CpuAffinity() {}
+
+  /** Returns Linux's id of the calling thread. */
+  static long getCurrentThreadId() {
+    return SystemCalls.IS_SUPPORTED ? SystemCalls.invokeCall(GETTID, 0, 0, 0, 0, 0) : 0;
+  }
 
   public static List<Integer> readAllowedCores() {
     try {

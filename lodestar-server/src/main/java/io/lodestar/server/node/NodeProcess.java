@@ -3,6 +3,7 @@ package io.lodestar.server.node;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.server.catalog.IcebergCatalog;
 import io.lodestar.server.config.ConfigException;
@@ -38,6 +39,8 @@ final class NodeProcess implements NodeListener {
   /** After this time, a node that is still starting sends its HTTP clients to other nodes. */
   private static final Duration STARTUP_HOLD_DURATION = Duration.ofSeconds(30);
 
+  private static final Duration PINNING_INTERVAL = Duration.ofSeconds(5);
+
   private final ServerConfig config;
   private final Consumer<StartupPhase> phaseConsumer;
   private final NettyEnvironment environment;
@@ -52,11 +55,17 @@ final class NodeProcess implements NodeListener {
     this.config = config;
     this.phaseConsumer = phaseConsumer;
     CoreAssignment cores = CoreAssignment.choose(config);
-    cores.pinProcess();
+    var pinner = new CorePinner(cores, ThreadClass::listThreadIds, CpuAffinity::pinThread);
     TransportConfig transport = TransportSettings.load(config);
     environment = NettyEnvironment.forServer(transport);
     environment.fixInheritedPriority();
-    var prioritized = new PrioritizedEnvironment(environment, cores);
+    var prioritized = new PrioritizedEnvironment(environment, pinner);
+    if (cores.isPinned()) {
+      // A failover invalidates compiled code, whose recompilation would take the other cores.
+      ThreadClass.BACKLOGGED.assignToThreads("C2 Compiler");
+      EventLoop loop = prioritized.newEventLoop("core-pinner");
+      loop.execute(() -> updatePinning(loop, pinner, new ForeignLoadMeter(cores.listAllCores())));
+    }
     var diskScheduler = new DiskScheduler(prioritized, new LocalDisk());
     BlobStore blobs = openBlobStore(config, diskScheduler.getDeleter());
     http = openHttp(config, transport);
@@ -142,6 +151,15 @@ final class NodeProcess implements NodeListener {
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       LOG.error("The node did not stop cleanly; it will recover from its WAL", e);
     }
+  }
+
+  private static void updatePinning(EventLoop loop, CorePinner pinner, ForeignLoadMeter meter) {
+    loop.schedule(
+        PINNING_INTERVAL.toNanos(),
+        () -> {
+          pinner.recordForeignLoad(meter.takeRatio());
+          updatePinning(loop, pinner, meter);
+        });
   }
 
   private static BlobStore openBlobStore(ServerConfig config, FileDeleter deleter)

@@ -2,6 +2,7 @@ package io.lodestar.server.node;
 
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.IdleThreads;
 import io.lodestar.core.runtime.Network;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -9,18 +10,14 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 
 /** Gives each thread of a server its {@link ThreadClass} and its cores. */
-record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implements Environment {
+record PrioritizedEnvironment(Environment delegate, CorePinner cores) implements Environment {
   private static final double OVERDUE_BACKLOG = 0.9;
   private static final ThreadLocal<Boolean> IS_CONFIGURED = ThreadLocal.withInitial(() -> false);
 
   @Override
   public EventLoop newEventLoop(String name) {
     EventLoop loop = delegate.newEventLoop(name);
-    loop.execute(
-        () -> {
-          configureThread(ThreadClass.LATENCY_CRITICAL);
-          cores.pinLoopThread(name);
-        });
+    loop.execute(() -> configureThread(name, ThreadClass.LATENCY_CRITICAL));
     return loop;
   }
 
@@ -42,19 +39,26 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
   /** An unprivileged thread cannot regain weight, so each weight has its own threads. */
   @Override
   public Executor newBackgroundExecutor(String name, int threadCount, DoubleSupplier backlog) {
-    if (cores.isPinned()) {
-      // Any weight in between would delay the shards or crowd the few other cores.
-      Executor idle = newExecutor(name, threadCount, ThreadClass.IDLE);
-      Executor overdue = newExecutor(name, threadCount, ThreadClass.OVERDUE);
-      return task -> (backlog.getAsDouble() < OVERDUE_BACKLOG ? idle : overdue).execute(task);
-    }
+    Executor idle = newExecutor(name, threadCount, ThreadClass.IDLE);
     List<Executor> executors =
         Stream.of(ThreadClass.BACKGROUND, ThreadClass.BACKLOGGED, ThreadClass.OVERDUE)
             .map(threadClass -> newExecutor(name, threadCount, threadClass))
             .toList();
     return task -> {
-      long index = (long) (backlog.getAsDouble() * executors.size());
-      executors.get(Math.clamp(index, 0, executors.size() - 1)).execute(task);
+      double currentBacklog = backlog.getAsDouble();
+      if (!cores.isPinned()) {
+        long index = (long) (currentBacklog * executors.size());
+        executors.get(Math.clamp(index, 0, executors.size() - 1)).execute(task);
+      } else if (currentBacklog < OVERDUE_BACKLOG) {
+        // Any weight in between would delay the shards or crowd the few other cores.
+        idle.execute(
+            () -> {
+              IdleThreads.registerCurrentThread(backlog);
+              task.run();
+            });
+      } else {
+        executors.getLast().execute(task);
+      }
     };
   }
 
@@ -78,15 +82,15 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
     return task ->
         executor.execute(
             () -> {
-              configureThread(threadClass);
+              configureThread(name, threadClass);
               task.run();
             });
   }
 
-  private void configureThread(ThreadClass threadClass) {
+  private void configureThread(String name, ThreadClass threadClass) {
     if (!IS_CONFIGURED.get()) {
       IS_CONFIGURED.set(true);
-      cores.pinThread(threadClass);
+      cores.addThread(CpuAffinity.getCurrentThreadId(), name, threadClass);
       threadClass.assignToCurrentThread();
     }
   }

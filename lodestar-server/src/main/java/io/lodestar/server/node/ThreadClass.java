@@ -1,6 +1,5 @@
 package io.lodestar.server.node;
 
-import io.lodestar.core.runtime.IdleThreads;
 import io.lodestar.storage.disk.SystemCalls;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -72,9 +71,6 @@ enum ThreadClass {
 
   void assignToCurrentThread() {
     assignToThread(0);
-    if (this == IDLE) {
-      IdleThreads.registerCurrentThread();
-    }
   }
 
   void assignToThreads(String namePrefix) {
@@ -86,7 +82,7 @@ enum ThreadClass {
     List<Long> threadIds = new ArrayList<>();
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path task : tasks) {
-        if (Files.readString(task.resolve("comm")).startsWith(namePrefix)) {
+        if (namePrefix.isEmpty() || Files.readString(task.resolve("comm")).startsWith(namePrefix)) {
           threadIds.add(Long.parseLong(task.getFileName().toString()));
         }
       }
