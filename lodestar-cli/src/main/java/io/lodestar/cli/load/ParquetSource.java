@@ -1,5 +1,6 @@
 package io.lodestar.cli.load;
 
+import io.lodestar.cli.sql.NestedResult;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.cli.sql.EmbeddedDatabase.escapePath;
 import static java.util.Objects.requireNonNull;
@@ -49,13 +50,10 @@ import org.jspecify.annotations.Nullable;
  * pages of rows ahead.
  */
 final class ParquetSource implements FieldSource {
-  private static final Map<String, String> LENGTH_EXPRESSIONS =
-      Map.of("VARCHAR", "strlen(%s)", "JSON", "strlen(%s)", "BLOB", "octet_length(%s)");
+  private static final Map<String, String> LENGTH_FUNCTIONS =
+      Map.of("VARCHAR", "strlen", "JSON", "strlen", "BLOB", "octet_length");
 
-  private static final Pattern NESTED_TYPE = Pattern.compile("^(STRUCT|MAP)\\(|\\]$");
 
-  /** The objects of a nested value take several times as much as its text. */
-  private static final String NESTED_LENGTH = "4 * strlen(try(%s::VARCHAR))";
 
   private static final Map<Object, Long> INFINITE_COUNTS =
       Map.of(
@@ -76,11 +74,14 @@ final class ParquetSource implements FieldSource {
 
   private final EmbeddedDatabase database;
   private final InputFile readableFile;
-  private final String path;
+  private final String fileSource;
   private final int[] columns;
 
   /** For each field, corrects a non-null value that DuckDB returns. */
   private final List<UnaryOperator<Object>> corrections;
+
+  /** Null unless a nested column is imported. */
+  private final @Nullable ParquetStage stage;
 
   /** The SQL expression for the decoded size of a row. */
   private final String rowBytesExpression;
@@ -106,11 +107,10 @@ final class ParquetSource implements FieldSource {
         connection.prepareStatement("DESCRIBE FROM read_parquet(?, hive_partitioning = false)")) {
       statement.setString(1, escapePath(file));
       for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
-        String type = fields.getString(2);
-        String length =
-            NESTED_TYPE.matcher(type).find() ? NESTED_LENGTH : LENGTH_EXPRESSIONS.get(type);
-        if (length != null && matcher.findColumn(fields.getString(1)) != ColumnMatcher.NO_COLUMN) {
-          lengths.append(" + coalesce(" + length.formatted("c" + names.size()) + ", 0)");
+        String function = LENGTH_FUNCTIONS.get(fields.getString(2));
+        if (function != null
+            && matcher.findColumn(fields.getString(1)) != ColumnMatcher.NO_COLUMN) {
+          lengths.append(" + coalesce(" + function + "(c" + names.size() + "), 0)");
         }
         names.add(fields.getString(1));
       }
@@ -124,12 +124,12 @@ final class ParquetSource implements FieldSource {
                     names.stream(),
                     (stored, renamed) -> stored.isBlank() ? renamed : stored)
                 .toList());
-    rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString();
     ParquetChecksums.verifyPages(file, footer);
     rowCount = footer.metadata().getNum_rows();
     long byteCount =
         footer.listChunks().stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum();
-    double rowBytes = Math.max((double) byteCount / rowCount, BYTES_PER_VALUE * columns.length);
+    long valueCount = footer.listChunks().stream().mapToLong(ColumnMetaData::getNum_values).sum();
+    double rowBytes = Math.max(byteCount, (double) BYTES_PER_VALUE * valueCount) / rowCount;
     pageRowCount = Math.clamp((long) (PAGE_BYTES / rowBytes), 1, MAX_PAGE_ROW_COUNT);
     var calendar = new LegacyCalendar(footer.metadata());
     // DuckDB truncates an INT96 correctly, but a count of nanoseconds toward 1970.
@@ -152,7 +152,19 @@ final class ParquetSource implements FieldSource {
             footer,
             name -> matcher.findColumn(name) != ColumnMatcher.NO_COLUMN,
             hasRawTime.or(field -> WideDecimals.findType(field) != null));
-    path = escapePath(readableFile.path());
+    // Numbered columns cannot hide the virtual column file_row_number.
+    fileSource =
+        "read_parquet('%s', hive_partitioning = false) AS rows(%s)"
+            .formatted(
+                escapePath(readableFile.path()).replace("'", "''"),
+                IntStream.range(0, columns.length).mapToObj(index -> "c" + index).collect(Collectors.joining(", ")));
+    try {
+      stage = ParquetStage.createIfNeeded(database, fileSource, footer, field -> columns[field] != ColumnMatcher.NO_COLUMN);
+    } catch (SQLException e) {
+      readableFile.close();
+      throw e;
+    }
+    rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString() + (stage == null ? "" : " + " + stage.formatNestedBytes());
   }
 
   static ParquetSource open(Path file, Schema schema, InputOptions options) throws IOException {
@@ -246,8 +258,12 @@ final class ParquetSource implements FieldSource {
   }
 
   private List<@Nullable Object[]> awaitNextPage() {
-    while (pages.size() <= THREAD_COUNT && requestedCount < rowCount) {
-      long endRow = Math.min(rowCount, requestedCount + pageRowCount);
+    if (stage != null && pages.isEmpty() && requestedCount == stage.getEndRow()) {
+      stage.loadNextRows();
+    }
+    long availableCount = stage == null ? rowCount : stage.getEndRow();
+    while (pages.size() <= THREAD_COUNT && requestedCount < availableCount) {
+      long endRow = Math.min(availableCount, requestedCount + pageRowCount);
       pages.add(requestPage(requestedCount, endRow));
       requestedCount = endRow;
     }
@@ -280,6 +296,9 @@ final class ParquetSource implements FieldSource {
         ResultSet results = statement.executeQuery();
         @Nullable Object[] row;
         while ((row = ResultRows.readNextRow(results, columns.length)) != null) {
+          if (stage != null) {
+            stage.decodeValues(row);
+          }
           page.add(row);
         }
       }
@@ -315,16 +334,7 @@ final class ParquetSource implements FieldSource {
 
   private PreparedStatement prepareQuery(
       Connection connection, String expressions, long startRow, long endRow) throws SQLException {
-    // Numbered columns cannot hide the virtual column file_row_number.
-    String aliases =
-        IntStream.range(0, columns.length)
-            .mapToObj(index -> "c" + index)
-            .collect(Collectors.joining(", "));
-    PreparedStatement statement =
-        connection.prepareStatement(
-            "SELECT %s FROM read_parquet(?, hive_partitioning = false) AS rows(%s) WHERE file_row_number >= %s AND file_row_number < %s"
-                .formatted(expressions, aliases, startRow, endRow));
-    statement.setString(1, path);
-    return statement;
+    return connection.prepareStatement(
+        ParquetStage.formatQuery(expressions, stage == null ? fileSource : ParquetStage.TABLE, startRow, endRow));
   }
 }

@@ -171,9 +171,9 @@ record ChangelogRelation(
           change.getType() != ChangeType.UPDATE
                   || change.getBefore().hasSameCell(column, change.getAfter())
               ? null
-              : change.getBefore().getObject(column);
+              : NestedTransfer.readValue(change.getBefore(), column);
     }
-    return change -> getRow(change).getObject(column);
+    return change -> NestedTransfer.readValue(getRow(change), column);
   }
 
   private static RowReader getRow(ChangeCursor change) {

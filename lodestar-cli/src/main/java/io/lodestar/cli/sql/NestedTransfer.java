@@ -1,5 +1,12 @@
 package io.lodestar.cli.sql;
 
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayOutputStream;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import com.fasterxml.jackson.core.JsonGenerator;
+import org.jspecify.annotations.Nullable;
+import io.lodestar.core.row.RowReader;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.joining;
 
@@ -18,6 +25,9 @@ import java.util.List;
  * travel as JSON, in the spellings that DuckDB parses exactly. See journal/nested-types.md.
  */
 final class NestedTransfer {
+  /** A nested value, which is valid until {@code row} advances. */
+  record Cell(RowReader row, int column) {}
+
   private static final HexFormat BLOB_ESCAPES = HexFormat.of().withPrefix("\\x");
 
   /** The earliest timestamp whose text DuckDB parses. */
@@ -34,8 +44,19 @@ final class NestedTransfer {
         .formatted(name, JsonValues.format(formatType(type, "VARCHAR")), formatType(type, "BLOB"));
   }
 
-  static String formatValue(Column column, Object value, InfiniteTimes infiniteTimes) {
-    return JsonValues.format(convertValue(column, value, infiniteTimes));
+  /** Returns the value of a column for {@link Relation.Cursor}: a {@link Cell} if it is nested and not null. */
+  static @Nullable Object readValue(RowReader row, int column) {
+    return row.getSchema().getType(column).isNested() && !row.isNull(column) ? new Cell(row, column) : row.getObject(column);
+  }
+
+  static String formatCell(Cell cell, InfiniteTimes infiniteTimes) {
+    var output = new ByteArrayOutputStream(3 * cell.row().getCellLength(cell.column()));
+    try (JsonGenerator generator = JsonValues.newGenerator(output)) {
+      JsonValues.writeNestedColumn(generator, cell.row(), cell.column(), value -> convertScalar(cell, value, infiniteTimes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toString(StandardCharsets.UTF_8);
   }
 
   private static String formatType(DataType type, String bytesType) {
@@ -57,41 +78,29 @@ final class NestedTransfer {
     };
   }
 
-  private static Object convertValue(Column column, Object value, InfiniteTimes infiniteTimes) {
+  private static Object convertScalar(Cell cell, Object value, InfiniteTimes infiniteTimes) {
     infiniteTimes.observeValue(value);
-    return switch (column.type().kind()) {
-      case ARRAY, MAP, ROW ->
-          NestedValues.mapChildren(
-              column, value, (child, part) -> convertValue(child, part, infiniteTimes));
+    return switch (value) {
       // DuckDB parses a number as a double, and would round a float's shortest digits twice.
-      case FLOAT -> ((Float) value).doubleValue();
-      case BYTES -> BLOB_ESCAPES.formatHex((byte[]) value);
-      case DATE -> {
-        long day = ((LocalDate) value).toEpochDay();
-        yield formatTime(column, value, day, Integer.MAX_VALUE, day > Integer.MIN_VALUE);
-      }
-      case TIMESTAMP -> {
-        Instant time = (Instant) value;
-        yield formatTime(
-            column, time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
-      }
+      case Float number -> number.doubleValue();
+      case byte[] bytes -> BLOB_ESCAPES.formatHex(bytes);
+      case LocalDate date ->
+          formatTime(cell, date, date.toEpochDay(), Integer.MAX_VALUE, date.toEpochDay() > Integer.MIN_VALUE);
+      case Instant time ->
+          formatTime(cell, time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
       default -> value;
     };
   }
 
-  /**
-   * {@code count} is the value's days or microseconds, and {@code infinity} is DuckDB's count for
-   * that.
-   */
-  private static String formatTime(
-      Column column, Object value, long count, long infinity, boolean isInRange) {
+  /** {@code count} is the value's days or microseconds, and {@code infinity} is DuckDB's count for that. */
+  private static String formatTime(Cell cell, Object value, long count, long infinity, boolean isInRange) {
     if (count == infinity || count == -infinity) {
       return count > 0 ? "infinity" : "-infinity";
     }
     checkArgument(
         isInRange,
         "column '%s' has the value %s, which DuckDB cannot hold inside a nested value",
-        column.name(),
+        cell.row().getSchema().getColumn(cell.column()).name(),
         value);
     String text = value.toString();
     return text.startsWith("+") ? text.substring(1) : text;

@@ -43,11 +43,7 @@ final class RelationFunction
     Relation createRelation(String table, @Nullable Instant time, @Nullable Instant endTime);
   }
 
-  /** {@code nestedColumns} has null for each of {@code fields} that is scalar. */
-  record Execution(
-      int[] fields,
-      @Nullable Column[] nestedColumns,
-      Queue<Supplier<Relation.Cursor>> partitions) {}
+  record Execution(int[] fields, Queue<Supplier<Relation.Cursor>> partitions) {}
 
   /** The partition that one of DuckDB's threads is reading. */
   static final class Worker implements DuckDBTableFunctionState {
@@ -129,16 +125,7 @@ final class RelationFunction
         reportFailure(
             () -> relation.planPartitions(fields, Runtime.getRuntime().availableProcessors()));
     info.setMaxThreads(Math.max(1, partitions.size()));
-    List<FileField> allFields = relation.getFields();
-    @Nullable Column[] nestedColumns = new Column[fields.length];
-    for (int index = 0; index < fields.length; index++) {
-      FileField field = allFields.get(fields[index]);
-      if (field.type().isNested()) {
-        String name = field.name().replaceFirst("^" + FileLayout.OLD_VALUE_PREFIX, "");
-        nestedColumns[index] = new Column(name, field.type(), true);
-      }
-    }
-    return new Execution(fields, nestedColumns, new ConcurrentLinkedQueue<>(partitions));
+    return new Execution(fields, new ConcurrentLinkedQueue<>(partitions));
   }
 
   @Override
@@ -167,9 +154,8 @@ final class RelationFunction
       }
       for (int index = 0; index < fields.length; index++) {
         Object value = cursor.getValue(fields[index]);
-        Column nestedColumn = execution.nestedColumns()[index];
-        if (nestedColumn != null && value != null) {
-          value = NestedTransfer.formatValue(nestedColumn, value, infiniteTimes);
+        if (value instanceof NestedTransfer.Cell cell) {
+          value = NestedTransfer.formatCell(cell, infiniteTimes);
         }
         infiniteTimes.observeValue(value);
         setValue(vectors[index], row, value);

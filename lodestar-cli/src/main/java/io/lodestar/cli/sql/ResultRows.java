@@ -1,5 +1,6 @@
 package io.lodestar.cli.sql;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.ResultSet;
@@ -134,14 +135,15 @@ public final class ResultRows {
     Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
     for (DriverValue entry : map.getElements()) {
       List<DriverValue> fields = entry.getFields();
-      Object key = readValue(fields.getFirst());
-      // DuckDB does not check the maps that it reads from Parquet.
-      if (entries.containsKey(key)) {
-        throw new SQLDataException("a map has the key '" + key + "' twice");
-      }
-      entries.put(key, readValue(fields.getLast()));
+      addEntry(entries, readValue(fields.getFirst()), readValue(fields.getLast()));
     }
     return entries;
+  }
+
+  /** DuckDB does not check the keys of the maps that it reads from Parquet. */
+  static void addEntry(Map<@Nullable Object, @Nullable Object> entries, @Nullable Object key, @Nullable Object value) {
+    checkArgument(!entries.containsKey(key), "a map has the key '%s' twice", key);
+    entries.put(key, value);
   }
 
   private static @Nullable Object convertScalar(@Nullable Object value) throws SQLException {

@@ -1,5 +1,7 @@
 package io.lodestar.cli.sql;
 
+import java.util.Collections;
+import java.util.StringJoiner;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.cli.ClientOptions;
@@ -242,13 +244,21 @@ public final class SqlCommand implements Callable<Integer> {
         statement.executeQuery("SELECT coalesce(max(rowid) + 1, 0) FROM _lodestar.result");
     end.next();
     long endRow = end.getLong(1);
+    List<@Nullable NestedResult> nestedColumns = new ArrayList<>();
+    var expressions = new StringJoiner(", ");
+    for (ResultSet columns = statement.executeQuery("DESCRIBE _lodestar.result"); columns.next(); ) {
+      NestedResult nested = NestedResult.forType(columns.getString(2));
+      nestedColumns.add(nested);
+      expressions.add(nested == null ? columns.getString(1) : nested.formatExpression(columns.getString(1)));
+    }
     for (long row = 0; row < endRow; row += PAGE_ROW_COUNT) {
       readRows(
           statement.executeQuery(
-              "FROM _lodestar.result WHERE rowid >= "
+              "SELECT " + expressions + " FROM _lodestar.result WHERE rowid >= "
                   + row
                   + " AND rowid < "
                   + (row + PAGE_ROW_COUNT)),
+          nestedColumns,
           consumer);
     }
   }
@@ -288,11 +298,18 @@ public final class SqlCommand implements Callable<Integer> {
 
   private void readRows(ResultSet results, Consumer<@Nullable Object[]> consumer)
       throws SQLException {
-    int columnCount = results.getMetaData().getColumnCount();
+    readRows(results, Collections.nCopies(results.getMetaData().getColumnCount(), null), consumer);
+  }
+
+  /** {@code nestedColumns} has null for each column that the driver converts. */
+  private void readRows(ResultSet results, List<@Nullable NestedResult> nestedColumns, Consumer<@Nullable Object[]> consumer)
+      throws SQLException {
+    int columnCount = nestedColumns.size();
     @Nullable Object[] row;
     while ((row = ResultRows.readNextRow(results, columnCount)) != null) {
       for (int column = 0; column < columnCount; column++) {
-        row[column] = infiniteTimes.formatInfinities(row[column]);
+        NestedResult nested = nestedColumns.get(column);
+        row[column] = infiniteTimes.formatInfinities(nested == null ? row[column] : nested.decodeValue(row[column]));
       }
       consumer.accept(row);
     }

@@ -1,5 +1,6 @@
 package io.lodestar.core.json;
 
+import java.util.function.UnaryOperator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -102,6 +103,21 @@ public final class JsonValues {
     }
   }
 
+  /** Writes one column like {@link #write}, without building the lists and maps of a nested value. */
+  public static void writeColumn(JsonGenerator generator, RowReader row, int column) throws IOException {
+    if (row.getSchema().getType(column).isNested() && !row.isNull(column)) {
+      writeNestedColumn(generator, row, column, UnaryOperator.identity());
+    } else {
+      write(generator, row.getObject(column));
+    }
+  }
+
+  /** Writes a non-null nested column. {@code mapper} replaces its scalars, and must keep strings. */
+  public static void writeNestedColumn(JsonGenerator generator, RowReader row, int column, UnaryOperator<Object> mapper)
+      throws IOException {
+    NestedJson.writeCell(generator, row.getSchema().getType(column), row.getArray(column), row.getCellOffset(column), mapper);
+  }
+
   /** Returns what {@link #write} writes. */
   public static String format(@Nullable Object value) {
     var out = new ByteArrayOutputStream();
@@ -191,7 +207,7 @@ public final class JsonValues {
     generator.writeStartObject();
     for (int column : projection.columns()) {
       generator.writeFieldName(row.getSchema().getColumn(column).name());
-      write(generator, row.getObject(column));
+      writeColumn(generator, row, column);
     }
     generator.writeEndObject();
   }

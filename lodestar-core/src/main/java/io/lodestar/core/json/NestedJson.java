@@ -1,5 +1,11 @@
 package io.lodestar.core.json;
 
+import java.util.function.UnaryOperator;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.row.NestedCursor;
+import io.lodestar.core.row.Cells;
+import io.lodestar.core.schema.DataType;
+import com.fasterxml.jackson.core.JsonGenerator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -13,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads nested values for {@link JsonValues#read}. Each method starts at the opening bracket. */
+/** The nested part of {@link JsonValues}. Each method that reads starts at the opening bracket. */
 final class NestedJson {
   private NestedJson() {}
 
@@ -56,6 +62,42 @@ final class NestedJson {
       values.put(name, readValue(parser, column, fields.get(index), null));
     }
     return values;
+  }
+
+  static void writeCell(JsonGenerator generator, DataType type, byte[] array, int offset, UnaryOperator<Object> mapper)
+      throws IOException {
+    if (type.isText()) {
+      generator.writeUTF8String(array, Cells.getContentOffset(array, offset), Bytes.getVarInt(array, offset));
+      return;
+    }
+    if (!type.isNested()) {
+      JsonValues.write(generator, mapper.apply(Cells.read(type, array, offset)));
+      return;
+    }
+    boolean isArray = type.kind() == DataType.Kind.ARRAY;
+    if (isArray) {
+      generator.writeStartArray();
+    } else {
+      generator.writeStartObject();
+    }
+    for (var cursor = new NestedCursor(type, array, offset); cursor.next(); ) {
+      if (type.kind() == DataType.Kind.ROW) {
+        generator.writeFieldName(type.children().get(cursor.getIndex()).name());
+      } else if (!isArray) {
+        Object key = Cells.read(cursor.getKeyType(), array, cursor.getKeyOffset());
+        generator.writeFieldName(Values.format(mapper.apply(key)));
+      }
+      if (cursor.isNull()) {
+        generator.writeNull();
+      } else {
+        writeCell(generator, cursor.getValueType(), array, cursor.getValueOffset(), mapper);
+      }
+    }
+    if (isArray) {
+      generator.writeEndArray();
+    } else {
+      generator.writeEndObject();
+    }
   }
 
   /** Searches from {@code startIndex}, since fields usually come in the order of their type. */

@@ -171,6 +171,10 @@ class NestedTypesTest {
       assertThat(NestedValues.computeHash(decoded)).isEqualTo(NestedValues.computeHash(value));
       assertThat(encodeCell(column, JsonValues.parse(column, JsonValues.format(decoded))))
           .isEqualTo(cell);
+      Schema schema = Schema.parse("id INT, " + column, "id");
+      var row = new RowBuilder(schema).set(0, 1).set(1, value);
+      var projection = new JsonValues.Projection(new RowReader(schema).wrap(row.toKey(), row.toValue()), new int[] {1});
+      assertThat(JsonValues.format(projection)).isEqualTo(JsonValues.format(Map.of("c", decoded)));
     }
   }
 

@@ -84,7 +84,7 @@ final class CellJson {
 
   private void writeObject(RowReader row, int column) {
     try {
-      JsonValues.write(generator, row.getObject(column));
+      JsonValues.writeColumn(generator, row, column);
       generator.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
