@@ -1,5 +1,10 @@
 package io.lodestar.flink;
 
+import io.lodestar.core.row.Cells;
+import io.lodestar.core.row.NestedCursor;
+import io.lodestar.core.row.NestedValue;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.schema.DataType;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
@@ -72,29 +77,40 @@ final class FlinkValues {
       case STRING, JSON, UUID -> StringData.fromString(value.toString());
       case DATE -> Integer.valueOf((int) ((LocalDate) value).toEpochDay());
       case TIMESTAMP -> toTimestamp(Timestamps.toMicros((Instant) value));
-      case ARRAY -> {
-        @Nullable Object[] elements = ((List<?>) value).toArray();
-        Arrays.setAll(elements, index -> children[0].toFlinkValue(elements[index]));
-        yield new GenericArrayData(elements);
-      }
-      case MAP -> {
-        Map<?, ?> source = (Map<?, ?>) value;
-        Map<@Nullable Object, @Nullable Object> entries =
-            Maps.newLinkedHashMapWithExpectedSize(source.size());
-        source.forEach(
-            (key, entry) ->
-                entries.put(children[0].toFlinkValue(key), children[1].toFlinkValue(entry)));
-        yield new GenericMapData(entries);
-      }
-      case ROW -> {
-        var row = new GenericRowData(children.length);
-        for (int index = 0; index < children.length; index++) {
-          FlinkValues field = children[index];
-          row.setField(index, field.toFlinkValue(((Map<?, ?>) value).get(field.column.name())));
-        }
-        yield row;
+      case ARRAY, MAP, ROW -> {
+        var nested = (NestedValue) value;
+        yield decodeCell(nested.getArray(), nested.getCellOffset());
       }
     };
+  }
+
+  /** The result can keep {@code array}, which must not change. */
+  private @Nullable Object decodeCell(byte[] array, int offset) {
+    DataType columnType = column.type();
+    if (columnType.isText()) {
+      return StringData.fromBytes(array, Cells.getContentOffset(array, offset), Bytes.getVarInt(array, offset));
+    }
+    if (!columnType.isNested()) {
+      return toFlinkValue(Cells.read(columnType, array, offset));
+    }
+    var cursor = new NestedCursor(columnType, array, offset);
+    if (columnType.kind() == DataType.Kind.MAP) {
+      Map<@Nullable Object, @Nullable Object> entries = Maps.newLinkedHashMapWithExpectedSize(cursor.getCount());
+      while (cursor.next()) {
+        entries.put(children[0].decodeCell(array, cursor.getKeyOffset()), children[1].decodeItem(cursor, array));
+      }
+      return new GenericMapData(entries);
+    }
+    boolean isRow = columnType.kind() == DataType.Kind.ROW;
+    @Nullable Object[] items = new Object[cursor.getCount()];
+    while (cursor.next()) {
+      items[cursor.getIndex()] = children[isRow ? cursor.getIndex() : 0].decodeItem(cursor, array);
+    }
+    return isRow ? GenericRowData.of(items) : new GenericArrayData(items);
+  }
+
+  private @Nullable Object decodeItem(NestedCursor cursor, byte[] array) {
+    return cursor.isNull() ? null : decodeCell(array, cursor.getValueOffset());
   }
 
   /** Truncates to the type's precision, as a cast does. */

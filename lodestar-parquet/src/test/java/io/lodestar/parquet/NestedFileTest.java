@@ -84,7 +84,7 @@ class NestedFileTest {
     Map<String, Object> values =
         Map.of(
             "flags", Collections.nCopies(Limits.MAX_NESTED_SCALAR_COUNT, null),
-            "names", Collections.nCopies(400_000, "a"),
+            "names", Collections.nCopies(Limits.MAX_NESTED_SCALAR_COUNT, "a"),
             "deep", deepValue);
     checkSlices(schema, List.of(writeFile(schema, 3, column -> values.get(column.name()))));
   }

@@ -1,5 +1,6 @@
 package io.lodestar.cli.load;
 
+import io.lodestar.core.row.NestedValue;
 import io.lodestar.core.row.NestedValues;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.Values;
@@ -35,7 +36,7 @@ record InputRows(InputFile file, FieldSource fields, TextConverter converter, In
   }
 
   private @Nullable Object convertValue(Column column, @Nullable Object field) {
-    if (column.type().isNested() && field != null && !(field instanceof String)) {
+    if (column.type().isNested() && field != null && !(field instanceof String || field instanceof NestedValue)) {
       return NestedValues.mapChildren(column, field, this::convertValue);
     }
     Object value = field instanceof String text ? converter.convert(column, text) : field;

@@ -171,9 +171,9 @@ record ChangelogRelation(
           change.getType() != ChangeType.UPDATE
                   || change.getBefore().hasSameCell(column, change.getAfter())
               ? null
-              : NestedTransfer.readValue(change.getBefore(), column);
+              : change.getBefore().getObject(column);
     }
-    return change -> NestedTransfer.readValue(getRow(change), column);
+    return change -> getRow(change).getObject(column);
   }
 
   private static RowReader getRow(ChangeCursor change) {

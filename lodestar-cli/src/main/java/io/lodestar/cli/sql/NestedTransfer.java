@@ -1,5 +1,6 @@
 package io.lodestar.cli.sql;
 
+import io.lodestar.core.row.NestedValue;
 import java.nio.charset.StandardCharsets;
 import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
@@ -25,9 +26,6 @@ import java.util.List;
  * travel as JSON, in the spellings that DuckDB parses exactly. See journal/nested-types.md.
  */
 final class NestedTransfer {
-  /** A nested value, which is valid until {@code row} advances. */
-  record Cell(RowReader row, int column) {}
-
   private static final HexFormat BLOB_ESCAPES = HexFormat.of().withPrefix("\\x");
 
   /** The earliest timestamp whose text DuckDB parses. */
@@ -44,15 +42,10 @@ final class NestedTransfer {
         .formatted(name, JsonValues.format(formatType(type, "VARCHAR")), formatType(type, "BLOB"));
   }
 
-  /** Returns the value of a column for {@link Relation.Cursor}: a {@link Cell} if it is nested and not null. */
-  static @Nullable Object readValue(RowReader row, int column) {
-    return row.getSchema().getType(column).isNested() && !row.isNull(column) ? new Cell(row, column) : row.getObject(column);
-  }
-
-  static String formatCell(Cell cell, InfiniteTimes infiniteTimes) {
-    var output = new ByteArrayOutputStream(3 * cell.row().getCellLength(cell.column()));
+  static String formatValue(NestedValue nested, InfiniteTimes infiniteTimes) {
+    var output = new ByteArrayOutputStream(3 * nested.getCellLength());
     try (JsonGenerator generator = JsonValues.newGenerator(output)) {
-      JsonValues.writeNestedColumn(generator, cell.row(), cell.column(), value -> convertScalar(cell, value, infiniteTimes));
+      JsonValues.writeNested(generator, nested, value -> convertScalar(value, infiniteTimes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -78,29 +71,28 @@ final class NestedTransfer {
     };
   }
 
-  private static Object convertScalar(Cell cell, Object value, InfiniteTimes infiniteTimes) {
+  private static Object convertScalar(Object value, InfiniteTimes infiniteTimes) {
     infiniteTimes.observeValue(value);
     return switch (value) {
       // DuckDB parses a number as a double, and would round a float's shortest digits twice.
       case Float number -> number.doubleValue();
       case byte[] bytes -> BLOB_ESCAPES.formatHex(bytes);
       case LocalDate date ->
-          formatTime(cell, date, date.toEpochDay(), Integer.MAX_VALUE, date.toEpochDay() > Integer.MIN_VALUE);
+          formatTime(date, date.toEpochDay(), Integer.MAX_VALUE, date.toEpochDay() > Integer.MIN_VALUE);
       case Instant time ->
-          formatTime(cell, time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
+          formatTime(time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
       default -> value;
     };
   }
 
   /** {@code count} is the value's days or microseconds, and {@code infinity} is DuckDB's count for that. */
-  private static String formatTime(Cell cell, Object value, long count, long infinity, boolean isInRange) {
+  private static String formatTime(Object value, long count, long infinity, boolean isInRange) {
     if (count == infinity || count == -infinity) {
       return count > 0 ? "infinity" : "-infinity";
     }
     checkArgument(
         isInRange,
-        "column '%s' has the value %s, which DuckDB cannot hold inside a nested value",
-        cell.row().getSchema().getColumn(cell.column()).name(),
+        "a nested column has the value %s, which is before the range of DuckDB",
         value);
     String text = value.toString();
     return text.startsWith("+") ? text.substring(1) : text;

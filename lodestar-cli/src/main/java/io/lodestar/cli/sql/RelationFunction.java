@@ -1,5 +1,6 @@
 package io.lodestar.cli.sql;
 
+import io.lodestar.core.row.NestedValue;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
@@ -154,8 +155,8 @@ final class RelationFunction
       }
       for (int index = 0; index < fields.length; index++) {
         Object value = cursor.getValue(fields[index]);
-        if (value instanceof NestedTransfer.Cell cell) {
-          value = NestedTransfer.formatCell(cell, infiniteTimes);
+        if (value instanceof NestedValue nested) {
+          value = NestedTransfer.formatValue(nested, infiniteTimes);
         }
         infiniteTimes.observeValue(value);
         setValue(vectors[index], row, value);

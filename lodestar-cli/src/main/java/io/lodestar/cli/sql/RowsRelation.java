@@ -61,7 +61,7 @@ record RowsRelation(Table table, Schema schema, Supplier<TableScan> scan) implem
 
     @Override
     public @Nullable Object getValue(int field) {
-      return NestedTransfer.readValue(requireNonNull(row), columnsByField[field]);
+      return requireNonNull(row).getObject(columnsByField[field]);
     }
 
     @Override

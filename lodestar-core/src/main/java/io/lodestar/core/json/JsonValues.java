@@ -1,5 +1,6 @@
 package io.lodestar.core.json;
 
+import io.lodestar.core.row.NestedValue;
 import java.util.function.UnaryOperator;
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -85,6 +86,8 @@ public final class JsonValues {
       generator.writeNumber(number.doubleValue());
     } else if (value instanceof BigInteger number) {
       generator.writeNumber(number);
+    } else if (value instanceof NestedValue nested) {
+      writeNested(generator, nested, UnaryOperator.identity());
     } else if (value instanceof Map<?, ?> fields) {
       generator.writeStartObject();
       for (Map.Entry<?, ?> field : fields.entrySet()) {
@@ -103,19 +106,9 @@ public final class JsonValues {
     }
   }
 
-  /** Writes one column like {@link #write}, without building the lists and maps of a nested value. */
-  public static void writeColumn(JsonGenerator generator, RowReader row, int column) throws IOException {
-    if (row.getSchema().getType(column).isNested() && !row.isNull(column)) {
-      writeNestedColumn(generator, row, column, UnaryOperator.identity());
-    } else {
-      write(generator, row.getObject(column));
-    }
-  }
-
-  /** Writes a non-null nested column. {@code mapper} replaces its scalars, and must keep strings. */
-  public static void writeNestedColumn(JsonGenerator generator, RowReader row, int column, UnaryOperator<Object> mapper)
-      throws IOException {
-    NestedJson.writeCell(generator, row.getSchema().getType(column), row.getArray(column), row.getCellOffset(column), mapper);
+  /** Writes a nested value from its cell. {@code mapper} replaces its scalars, and must keep strings. */
+  public static void writeNested(JsonGenerator generator, NestedValue value, UnaryOperator<Object> mapper) throws IOException {
+    NestedJson.writeCell(generator, value.getType(), value.getArray(), value.getCellOffset(), mapper);
   }
 
   /** Returns what {@link #write} writes. */
@@ -157,12 +150,8 @@ public final class JsonValues {
           column, isZero ? (Object) Double.valueOf(parser.getText()) : parser.getDecimalValue());
     } else if (token.isBoolean()) {
       return Values.convert(column, parser.getBooleanValue());
-    } else if (token == JsonToken.START_ARRAY && kind == DataType.Kind.ARRAY) {
-      return NestedJson.readArray(parser, column);
-    } else if (token == JsonToken.START_OBJECT && kind == DataType.Kind.MAP) {
-      return NestedJson.readMap(parser, column);
-    } else if (token == JsonToken.START_OBJECT && kind == DataType.Kind.ROW) {
-      return NestedJson.readRow(parser, column);
+    } else if (NestedJson.startsValue(parser, column.type())) {
+      return NestedJson.readValue(parser, column);
     }
     throw new IllegalArgumentException(
         String.format(
@@ -207,7 +196,7 @@ public final class JsonValues {
     generator.writeStartObject();
     for (int column : projection.columns()) {
       generator.writeFieldName(row.getSchema().getColumn(column).name());
-      writeColumn(generator, row, column);
+      write(generator, row.getObject(column));
     }
     generator.writeEndObject();
   }

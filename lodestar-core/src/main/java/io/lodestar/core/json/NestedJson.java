@@ -1,5 +1,8 @@
 package io.lodestar.core.json;
 
+import io.lodestar.core.row.NestedValue;
+import io.lodestar.core.row.NestedBuilder;
+import static java.util.Objects.requireNonNull;
 import java.util.function.UnaryOperator;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.row.NestedCursor;
@@ -19,49 +22,21 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The nested part of {@link JsonValues}. Each method that reads starts at the opening bracket. */
+/** The nested part of {@link JsonValues}. */
 final class NestedJson {
   private NestedJson() {}
 
-  static List<@Nullable Object> readArray(JsonParser parser, Column column) throws IOException {
-    Column element = column.type().children().get(0);
-    List<@Nullable Object> elements = new ArrayList<>();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      try {
-        elements.add(JsonValues.read(parser, element));
-      } catch (IllegalArgumentException e) {
-        throw Values.addParent(e, column, element, elements.size());
-      }
-    }
-    return elements;
+  /** Returns whether the current token opens a value of the nested {@code type}. */
+  static boolean startsValue(JsonParser parser, DataType type) {
+    return type.isNested()
+        && parser.hasToken(type.kind() == DataType.Kind.ARRAY ? JsonToken.START_ARRAY : JsonToken.START_OBJECT);
   }
 
-  static Map<Object, @Nullable Object> readMap(JsonParser parser, Column column)
-      throws IOException {
-    Map<Object, @Nullable Object> entries = new LinkedHashMap<>();
-    for (String name; (name = parser.nextFieldName()) != null; ) {
-      Object key = parseKey(column, name);
-      // Different texts, such as 1 and 1.0, can be one key.
-      if (entries.containsKey(key)) {
-        throw Values.newDuplicateKeyException(column, key);
-      }
-      entries.put(key, readValue(parser, column, column.type().children().get(1), key));
-    }
-    return entries;
-  }
-
-  static Map<String, @Nullable Object> readRow(JsonParser parser, Column column)
-      throws IOException {
-    List<Column> fields = column.type().children();
-    Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    int index = -1;
-    for (String name; (name = parser.nextFieldName()) != null; ) {
-      index = findField(column, name, index + 1);
-      checkArgument(
-          !values.containsKey(name), "column '%s' has the field '%s' twice", column.name(), name);
-      values.put(name, readValue(parser, column, fields.get(index), null));
-    }
-    return values;
+  /** Encodes the value that {@link #startsValue} has found, without building its lists and maps. */
+  static NestedValue readValue(JsonParser parser, Column column) throws IOException {
+    var builder = new NestedBuilder(column);
+    readItems(parser, builder);
+    return builder.build();
   }
 
   static void writeCell(JsonGenerator generator, DataType type, byte[] array, int offset, UnaryOperator<Object> mapper)
@@ -100,16 +75,25 @@ final class NestedJson {
     }
   }
 
-  /** Searches from {@code startIndex}, since fields usually come in the order of their type. */
-  private static int findField(Column column, String name, int startIndex) {
-    List<Column> fields = column.type().children();
-    for (int step = 0; step < fields.size(); step++) {
-      int index = (startIndex + step) % fields.size();
-      if (fields.get(index).name().equals(name)) {
-        return index;
+  private static void readItems(JsonParser parser, NestedBuilder builder) throws IOException {
+    Column column = builder.getColumn();
+    while (!parser.nextValue().isStructEnd()) {
+      switch (column.type().kind()) {
+        case ARRAY -> builder.addElement();
+        case MAP -> builder.addEntry(parseKey(column, parser.currentName()));
+        default -> builder.addField(parser.currentName());
+      }
+      try {
+        if (startsValue(parser, builder.getItemColumn().type())) {
+          readItems(parser, builder.beginNestedValue());
+          builder.endNestedValue();
+        } else if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+          builder.setValue(requireNonNull(JsonValues.read(parser, builder.getItemColumn())));
+        }
+      } catch (IllegalArgumentException e) {
+        throw builder.addPath(e);
       }
     }
-    throw Values.newUnknownFieldException(column, name);
   }
 
   private static Object parseKey(Column map, String text) {
@@ -121,13 +105,4 @@ final class NestedJson {
     }
   }
 
-  private static @Nullable Object readValue(
-      JsonParser parser, Column parent, Column child, @Nullable Object key) throws IOException {
-    parser.nextToken();
-    try {
-      return JsonValues.read(parser, child);
-    } catch (IllegalArgumentException e) {
-      throw Values.addParent(e, parent, child, key);
-    }
-  }
 }

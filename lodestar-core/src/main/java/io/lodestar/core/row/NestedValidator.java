@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class NestedValidator {
   private final ByteReader input;
-  private int scalarCount;
+  private final NestedSize size = new NestedSize();
 
   private NestedValidator(ByteReader input) {
     this.input = input;
@@ -37,8 +37,10 @@ final class NestedValidator {
     Column key = type.kind() == DataType.Kind.MAP ? children.get(0) : null;
     int count = isRow ? children.size() : input.readVarInt();
     check(count <= Limits.MAX_NESTED_SCALAR_COUNT);
-    if (count == 0) {
-      addScalars(type.countLeaves());
+    if (isRow) {
+      size.addNames(type);
+    } else if (count == 0) {
+      size.addLeaves(type);
     }
     byte[] array = input.getArray();
     int nullsOffset = input.skip(Bytes.getBitmapLength(count));
@@ -55,10 +57,11 @@ final class NestedValidator {
       }
       Column child = children.get(isRow ? index : children.size() - 1);
       if (Bytes.getBit(array, nullsOffset, index)) {
-        addScalars(child.type().countLeaves());
+        size.addLeaves(child.type());
       } else {
         validateCell(child);
       }
+      check(size.findExceededLimit() == null);
     }
     check(input.getPosition() == end);
   }
@@ -67,15 +70,11 @@ final class NestedValidator {
     if (column.type().isNested()) {
       validateContent(column.type(), input.readVarInt());
     } else {
-      addScalars(1);
+      size.addLeaves(column.type());
       Cells.validate(column, input);
     }
   }
 
-  private void addScalars(int count) {
-    scalarCount += count;
-    check(scalarCount <= Limits.MAX_NESTED_SCALAR_COUNT);
-  }
 
   private static void check(boolean isCanonical) {
     if (!isCanonical) {

@@ -37,9 +37,7 @@ public final class Values {
   public static Object convert(Column column, Object value) {
     DataType type = column.type();
     if (type.isNested()) {
-      var cell = new ByteWriter();
-      NestedWriter.writeValue(column, value, cell);
-      return Cells.read(type, cell.getArray(), 0);
+return NestedBuilder.convertValue(column, value);
     }
     try {
       Object converted = TypeCodec.of(type).convertValue(type, value);
@@ -153,7 +151,7 @@ public final class Values {
   }
 
   /** Returns the exception for a {@code name} that is no field of the row {@code column}. */
-  public static IllegalArgumentException newUnknownFieldException(
+  static IllegalArgumentException newUnknownFieldException(
       Column column, @Nullable Object name) {
     return new SchemaMismatchException(
         "column '%s' has no field '%s'; its fields are %s"

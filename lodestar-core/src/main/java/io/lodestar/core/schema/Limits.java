@@ -17,7 +17,10 @@ public final class Limits {
    * The limit on the scalars in one nested value. A null or empty part counts as {@link
    * DataType#countLeaves} of its type, since Parquet stores that many levels for it.
    */
-  public static final int MAX_NESTED_SCALAR_COUNT = 1 << 20;
+  public static final int MAX_NESTED_SCALAR_COUNT = 1 << 18;
+
+  /** The limit on the field names of all rows in one nested value, which its JSON repeats. */
+  public static final int MAX_NESTED_NAME_BYTES = 4 << 20;
 
   public static final int MAX_NAME_LENGTH = 128;
   public static final int MAX_BUCKET_COUNT = 65_536;

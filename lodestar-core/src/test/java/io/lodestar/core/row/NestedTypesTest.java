@@ -1,5 +1,6 @@
 package io.lodestar.core.row;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -205,8 +206,29 @@ class NestedTypesTest {
     assertThat(isValid(column, encodeCell(column, Collections.nCopies(maxCount, null)))).isTrue();
     List<Object> tooMany = Collections.nCopies(maxCount + 1, null);
     assertThatThrownBy(() -> encodeCell(column, tooMany))
-        .hasMessageContaining("more than 1048576 scalars and nulls");
+        .hasMessageContaining("more than 262144 scalars and nulls");
     assertThat(isValid(column, encodeCell(Column.parse("c ARRAY<INT>"), tooMany))).isFalse();
+  }
+
+  @Test
+  void limitsTheFieldNamesThatJsonRepeats() {
+    var column = Column.parse("c ARRAY<ROW<" + "f".repeat(Limits.MAX_NAME_LENGTH) + " INT>>");
+    int maxCount = Limits.MAX_NESTED_NAME_BYTES / Limits.MAX_NAME_LENGTH;
+    assertThat(isValid(column, encodeCell(column, Collections.nCopies(maxCount, Map.of())))).isTrue();
+    List<Object> tooMany = Collections.nCopies(maxCount + 1, Map.of());
+    assertThatThrownBy(() -> encodeCell(column, tooMany)).hasMessage("column 'c' has more than 4194304 bytes of field names in one value");
+    assertThat(isValid(column, encodeCell(Column.parse("c ARRAY<ROW<f INT>>"), tooMany))).isFalse();
+  }
+
+  @Test
+  void readValueIsIndependentOfItsSourceAndConvertsToOtherTypes() {
+    var column = Column.parse("c ARRAY<MAP<STRING, INT>>");
+    byte[] cell = encodeCell(column, List.of(Map.of("b", 2, "a", 1)));
+    Object value = Cells.read(column.type(), cell, 0);
+    Arrays.fill(cell, (byte) 0);
+    assertThat(value).isEqualTo(List.of(Map.of("a", 1, "b", 2))).hasToString("[{a=1, b=2}]");
+    assertThat(Values.convert(Column.parse("c ARRAY<ROW<b BIGINT, a BIGINT>>"), value)).isEqualTo(List.of(Map.of("a", 1L, "b", 2L)));
+    assertThatThrownBy(((List<?>) value)::clear).isInstanceOf(UnsupportedOperationException.class);
   }
 
   private static String nestArrays(int depth) {

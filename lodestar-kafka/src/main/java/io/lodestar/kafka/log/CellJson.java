@@ -1,5 +1,6 @@
 package io.lodestar.kafka.log;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -25,6 +26,9 @@ final class CellJson {
 
   private static final byte[] TRUE = encodeText("true");
   private static final byte[] FALSE = encodeText("false");
+  /** Only several nested values that consist of nulls and field names can reach this. */
+  private static final int MAX_RECORD_BYTES = 32 << 20;
+
   private static final int MAX_LONG_LENGTH = 20;
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
   private static final long MICROS_PER_SECOND = TimeUnit.SECONDS.toMicros(1);
@@ -52,6 +56,10 @@ final class CellJson {
 
               @Override
               public void write(byte[] source, int offset, int length) {
+                checkState(
+                    output.getLength() + length <= MAX_RECORD_BYTES,
+                    "the JSON of a change exceeds %s bytes",
+                    MAX_RECORD_BYTES);
                 output.writeBytes(source, offset, length);
               }
             });
@@ -84,7 +92,7 @@ final class CellJson {
 
   private void writeObject(RowReader row, int column) {
     try {
-      JsonValues.writeColumn(generator, row, column);
+      JsonValues.write(generator, row.getObject(column));
       generator.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,5 +1,6 @@
 package io.lodestar.kafka.log;
 
+import org.jspecify.annotations.Nullable;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.kafka.table.TableSource;
@@ -14,6 +15,10 @@ import java.util.List;
 final class StreamEncoder {
   private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final int MAX_READ_BYTES = 2 << 20;
+
+  /** A read ends inside a cursor from this size, since nulls take far more as JSON than in a block. */
+  private static final int MAX_EXPANDED_READ_BYTES = 8 << 20;
+
   private static final int MAX_SPARE_BYTES = 4 << 20;
 
   private final ChangeStream stream;
@@ -24,6 +29,7 @@ final class StreamEncoder {
   private final ArrayDeque<BatchBuilder> spareBuilders = new ArrayDeque<>();
   private int spareBytes;
   private int readBytes;
+  private @Nullable ChangeCursor unfinishedCursor;
 
   StreamEncoder(ChangeStream stream, TopicLog log, boolean isLive) {
     this.stream = stream;
@@ -38,7 +44,7 @@ final class StreamEncoder {
   List<EncodedBatch> readBatches(Duration timeout) {
     List<EncodedBatch> batches = new ArrayList<>();
     readBytes = 0;
-    boolean hasChanges = appendChanges(stream.poll(timeout), batches);
+    boolean hasChanges = appendChanges(unfinishedCursor == null ? stream.poll(timeout) : unfinishedCursor, batches);
     while (hasChanges && !hasBacklog()) {
       hasChanges = appendChanges(stream.poll(Duration.ZERO), batches);
     }
@@ -58,6 +64,7 @@ final class StreamEncoder {
 
   private boolean appendChanges(ChangeCursor cursor, List<EncodedBatch> batches) {
     int initialBytes = readBytes;
+    unfinishedCursor = null;
     while (cursor.next()) {
       long timestampMillis = cursor.getTimestampMicros() / 1000;
       BatchBuilder builder = openBuilders.get(cursor.getBucket());
@@ -72,6 +79,10 @@ final class StreamEncoder {
       if (builder.getByteCount() >= MAX_BATCH_BYTES) {
         openBuilders.remove(cursor.getBucket());
         batches.add(finishBatch(builder));
+      }
+      if (readBytes >= MAX_EXPANDED_READ_BYTES) {
+        unfinishedCursor = cursor;
+        break;
       }
     }
     return readBytes > initialBytes;

@@ -72,7 +72,16 @@ final class InlineLookup implements LookupCallback {
   }
 
   private void complete(Object result) {
-    var body = new ByteArrayOutputStream(512);
+    // The JSON of a nested value can be far larger than its cell.
+    var body =
+        new ByteArrayOutputStream(512) {
+          @Override
+          public synchronized void write(byte[] source, int offset, int length) {
+            if (size() <= InlineHandler.MAX_RESPONSE_BYTES) {
+              super.write(source, offset, length);
+            }
+          }
+        };
     try {
       TableApi.writeValue(body, result);
     } catch (IOException | RuntimeException e) {

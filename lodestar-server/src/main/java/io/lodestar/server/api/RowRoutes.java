@@ -1,5 +1,6 @@
 package io.lodestar.server.api;
 
+import io.lodestar.core.row.NestedValue;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.server.api.JsonExchanges.newResult;
 import static io.lodestar.server.http.HandlerWaits.await;
@@ -187,6 +188,7 @@ final class RowRoutes {
           BYTES_PER_DECODED_CELL
               + switch (value) {
                 case null -> 0;
+                case NestedValue nested -> BYTES_PER_DECODED_VALUE + nested.getCellLength();
                 case String text -> BYTES_PER_DECODED_VALUE + text.length();
                 case byte[] bytes -> BYTES_PER_DECODED_VALUE + bytes.length;
                 default -> BYTES_PER_DECODED_VALUE;
