@@ -106,6 +106,31 @@ def write_nanoseconds() -> None:
     )
 
 
+def write_nested_files() -> None:
+    item_type = pa.struct(
+        {"seen": pa.timestamp("ns", "UTC"), "price": pa.decimal256(40, 2), "count": pa.uint8()}
+    )
+    items = [{"seen": -1000, "price": Decimal("19.99"), "count": 200}, None]
+    map_type = pa.map_(pa.string(), pa.list_(pa.date32()))
+    table = pa.table(
+        {
+            "id": [1, 2, 3],
+            "items": pa.array([items, [], None], pa.list_(item_type)),
+            "days": pa.array([[("b", [date(1500, 3, 1)]), ("a", None)], [], None], map_type),
+            "precise": pa.array([[1001], None, None], pa.list_(pa.timestamp("ns", "UTC"))),
+            "repeated": pa.array([[("a", []), ("a", None)], None, None], map_type),
+        },
+        metadata={"org.apache.spark.legacyDateTime": "", "org.apache.spark.timeZone": "UTC"},
+    )
+    for name, uses_int96 in [("nested", False), ("nested-int96", True)]:
+        pq.write_table(
+            table,
+            DIRECTORY / f"{name}.parquet",
+            row_group_size=2,
+            use_deprecated_int96_timestamps=uses_int96,
+        )
+
+
 def write_spark_files() -> None:
     spark = (
         SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false").getOrCreate()
@@ -130,4 +155,5 @@ write_arrow_files()
 write_rare_types()
 write_byte_stream_split()
 write_nanoseconds()
+write_nested_files()
 write_spark_files()

@@ -1,17 +1,17 @@
 package io.lodestar.flink;
 
-import io.lodestar.core.row.Cells;
-import io.lodestar.core.row.NestedCursor;
-import io.lodestar.core.row.NestedValue;
-import io.lodestar.core.bytes.Bytes;
-import io.lodestar.core.schema.DataType;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
 import com.google.common.math.IntMath;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.row.Cells;
+import io.lodestar.core.row.NestedCursor;
+import io.lodestar.core.row.NestedValue;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -88,16 +88,20 @@ final class FlinkValues {
   private @Nullable Object decodeCell(byte[] array, int offset) {
     DataType columnType = column.type();
     if (columnType.isText()) {
-      return StringData.fromBytes(array, Cells.getContentOffset(array, offset), Bytes.getVarInt(array, offset));
+      return StringData.fromBytes(
+          array, Cells.getContentOffset(array, offset), Bytes.getVarInt(array, offset));
     }
     if (!columnType.isNested()) {
       return toFlinkValue(Cells.read(columnType, array, offset));
     }
     var cursor = new NestedCursor(columnType, array, offset);
     if (columnType.kind() == DataType.Kind.MAP) {
-      Map<@Nullable Object, @Nullable Object> entries = Maps.newLinkedHashMapWithExpectedSize(cursor.getCount());
+      Map<@Nullable Object, @Nullable Object> entries =
+          Maps.newLinkedHashMapWithExpectedSize(cursor.getCount());
       while (cursor.next()) {
-        entries.put(children[0].decodeCell(array, cursor.getKeyOffset()), children[1].decodeItem(cursor, array));
+        entries.put(
+            children[0].decodeCell(array, cursor.getKeyOffset()),
+            children[1].decodeItem(cursor, array));
       }
       return new GenericMapData(entries);
     }

@@ -111,6 +111,47 @@ class SqlIT {
   }
 
   @Test
+  void nestedTypesAreNativeAndCheckedLikeColumns() throws Exception {
+    batch.executeSql(
+        "CREATE TABLE baskets (id INT PRIMARY KEY NOT ENFORCED, items ARRAY<ROW<sku STRING, units INT>>, tags MAP<STRING, INT>) DISTRIBUTED INTO 2 BUCKETS");
+    batch
+        .executeSql(
+            "INSERT INTO baskets VALUES (1, ARRAY[ROW('milk', 2), ROW('tea', 1)], MAP['b', 2, 'a', 1])")
+        .await();
+    assertThat(cluster.scanRows("baskets"))
+        .singleElement()
+        .hasToString(
+            "{\"id\":1,\"items\":[{\"sku\":\"milk\",\"units\":2},{\"sku\":\"tea\",\"units\":1}],\"tags\":{\"a\":1,\"b\":2}}");
+    assertThat(
+            collectRows(
+                streaming,
+                "SELECT sku, units, tags['b'] FROM baskets CROSS JOIN UNNEST(items) AS item (sku, units)",
+                2))
+        .containsExactly("+I[milk, 2, 2]", "+I[tea, 1, 2]");
+
+    assertThatThrownBy(
+            () ->
+                batch
+                    .executeSql(
+                        "INSERT INTO baskets (id, tags) VALUES (1, MAP[CAST(NULL AS STRING), 1])")
+                    .await())
+        .hasStackTraceContaining("column 'tags' has a null key");
+    for (Map.Entry<String, String> refusal :
+        Map.of(
+                "ARRAY<ROW<units INT, sku STRING>>",
+                    "the table has ARRAY<ROW<sku STRING, units INT>>",
+                "ARRAY<ROW<sku STRING NOT NULL, units INT>>", "for its part 'sku', it can be null")
+            .entrySet()) {
+      batch.executeSql("DROP TEMPORARY TABLE IF EXISTS declared_baskets");
+      batch.executeSql(
+          "CREATE TEMPORARY TABLE declared_baskets (id INT PRIMARY KEY NOT ENFORCED, items %s) WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = 'baskets')"
+              .formatted(refusal.getKey(), cluster.processes.getServers()));
+      assertThatThrownBy(() -> batch.explainSql("SELECT * FROM declared_baskets"))
+          .hasStackTraceContaining(refusal.getValue());
+    }
+  }
+
+  @Test
   void startsChangesAtSnapshotEarliestOrTimeAndReadsRowsAsOfTime() throws Exception {
     Table table = cluster.createTable("starts", "id INT, ignored STRING, stock BIGINT", "id");
     table.upsertRow(Row.of("id", 1).withValue("stock", 10));

@@ -36,7 +36,9 @@ record InputRows(InputFile file, FieldSource fields, TextConverter converter, In
   }
 
   private @Nullable Object convertValue(Column column, @Nullable Object field) {
-    if (column.type().isNested() && field != null && !(field instanceof String || field instanceof NestedValue)) {
+    if (column.type().isNested()
+        && field != null
+        && !(field instanceof String || field instanceof NestedValue)) {
       return NestedValues.mapChildren(column, field, this::convertValue);
     }
     Object value = field instanceof String text ? converter.convert(column, text) : field;

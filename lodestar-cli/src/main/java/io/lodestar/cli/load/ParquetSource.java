@@ -1,6 +1,5 @@
 package io.lodestar.cli.load;
 
-import io.lodestar.cli.sql.NestedResult;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.cli.sql.EmbeddedDatabase.escapePath;
 import static java.util.Objects.requireNonNull;
@@ -32,7 +31,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
@@ -52,8 +50,6 @@ import org.jspecify.annotations.Nullable;
 final class ParquetSource implements FieldSource {
   private static final Map<String, String> LENGTH_FUNCTIONS =
       Map.of("VARCHAR", "strlen", "JSON", "strlen", "BLOB", "octet_length");
-
-
 
   private static final Map<Object, Long> INFINITE_COUNTS =
       Map.of(
@@ -157,14 +153,21 @@ final class ParquetSource implements FieldSource {
         "read_parquet('%s', hive_partitioning = false) AS rows(%s)"
             .formatted(
                 escapePath(readableFile.path()).replace("'", "''"),
-                IntStream.range(0, columns.length).mapToObj(index -> "c" + index).collect(Collectors.joining(", ")));
+                IntStream.range(0, columns.length)
+                    .mapToObj(index -> "c" + index)
+                    .collect(Collectors.joining(", ")));
     try {
-      stage = ParquetStage.createIfNeeded(database, fileSource, footer, field -> columns[field] != ColumnMatcher.NO_COLUMN);
+      stage =
+          ParquetStage.createIfNeeded(
+              database, fileSource, footer, field -> columns[field] != ColumnMatcher.NO_COLUMN);
     } catch (SQLException e) {
       readableFile.close();
       throw e;
     }
-    rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString() + (stage == null ? "" : " + " + stage.formatNestedBytes());
+    rowBytesExpression =
+        BYTES_PER_VALUE * columns.length
+            + lengths.toString()
+            + (stage == null ? "" : " + " + stage.formatNestedBytes());
   }
 
   static ParquetSource open(Path file, Schema schema, InputOptions options) throws IOException {
@@ -335,6 +338,7 @@ final class ParquetSource implements FieldSource {
   private PreparedStatement prepareQuery(
       Connection connection, String expressions, long startRow, long endRow) throws SQLException {
     return connection.prepareStatement(
-        ParquetStage.formatQuery(expressions, stage == null ? fileSource : ParquetStage.TABLE, startRow, endRow));
+        ParquetStage.formatQuery(
+            expressions, stage == null ? fileSource : ParquetStage.TABLE, startRow, endRow));
   }
 }

@@ -1,6 +1,5 @@
 package io.lodestar.cli.load;
 
-import org.apache.parquet.format.ColumnChunk;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.cli.sql.EmbeddedDatabase;
@@ -13,17 +12,21 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.IntPredicate;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A DuckDB table with a few row groups of a Parquet file that has nested columns. DuckDB decodes such
- * a column from the start of its row group for each query, so paging through the file would be quadratic.
+ * A DuckDB table with a few row groups of a Parquet file that has nested columns. DuckDB decodes
+ * such a column from the start of its row group for each query, so paging through the file would be
+ * quadratic.
  */
 final class ParquetStage {
   static final String TABLE = "staged_rows";
 
-  /** The table takes further row groups until it has this many scalars, or bytes before compression. */
+  /**
+   * The table takes further row groups until it has this many scalars, or bytes before compression.
+   */
   private static final long MIN_VALUE_COUNT = 8 << 20;
 
   private static final long MIN_BYTE_COUNT = 128 << 20;
@@ -45,7 +48,10 @@ final class ParquetStage {
     groups = footer.metadata().getRow_groups().iterator();
   }
 
-  /** Returns null unless an imported field is nested. {@code fileSource} has the columns c0, c1 and so on. */
+  /**
+   * Returns null unless an imported field is nested. {@code fileSource} has the columns c0, c1 and
+   * so on.
+   */
   static @Nullable ParquetStage createIfNeeded(
       EmbeddedDatabase database, String fileSource, ParquetFooter footer, IntPredicate isImported)
       throws SQLException {
@@ -81,13 +87,19 @@ final class ParquetStage {
     long startRow = endRow;
     long valueCount = 0;
     long byteCount = 0;
-    while (groups.hasNext() && (endRow == startRow || (valueCount < MIN_VALUE_COUNT && byteCount < MIN_BYTE_COUNT))) {
+    while (groups.hasNext()
+        && (endRow == startRow || (valueCount < MIN_VALUE_COUNT && byteCount < MIN_BYTE_COUNT))) {
       RowGroup group = groups.next();
       endRow += group.getNum_rows();
       byteCount += group.getTotal_byte_size();
-      valueCount += group.getColumns().stream().filter(ColumnChunk::isSetMeta_data).mapToLong(chunk -> chunk.getMeta_data().getNum_values()).sum();
+      valueCount +=
+          group.getColumns().stream()
+              .filter(ColumnChunk::isSetMeta_data)
+              .mapToLong(chunk -> chunk.getMeta_data().getNum_values())
+              .sum();
     }
-    checkArgument(endRow > startRow, "the file is damaged: its row groups have only %s rows", endRow);
+    checkArgument(
+        endRow > startRow, "the file is damaged: its row groups have only %s rows", endRow);
     try {
       database.execute(
           "DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s AS %2$s"

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a nested column of a DuckDB result as JSON, and decodes it to the objects of {@link
- * ResultRows}. The driver would build several objects for each struct, for 2,048 rows at a time. See
- * journal/nested-types.md.
+ * ResultRows}. The driver would build several objects for each struct, for 2,048 rows at a time.
+ * See journal/nested-types.md.
  */
 public final class NestedResult {
   private interface Reader {
@@ -34,7 +34,10 @@ public final class NestedResult {
     Object readValue(JsonParser parser) throws IOException;
   }
 
-  /** {@code encoder} maps a SQL expression to one whose JSON is exact, and is what {@code reader} reads. */
+  /**
+   * {@code encoder} maps a SQL expression to one whose JSON is exact, and is what {@code reader}
+   * reads.
+   */
   private record Codec(UnaryOperator<String> encoder, Reader reader) {
     String encode(String expression) {
       return encoder.apply(expression);
@@ -60,10 +63,12 @@ public final class NestedResult {
   private static final JsonFactory FACTORY =
       new JsonFactoryBuilder()
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-          .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
           .build();
 
-  private static final Codec INT_CODEC = new Codec(UnaryOperator.identity(), JsonParser::getIntValue);
+  private static final Codec INT_CODEC =
+      new Codec(UnaryOperator.identity(), JsonParser::getIntValue);
 
   private static final Codec TIMESTAMP_CODEC =
       new Codec(
@@ -77,12 +82,20 @@ public final class NestedResult {
           Map.entry("SMALLINT", INT_CODEC),
           Map.entry("INTEGER", INT_CODEC),
           Map.entry("BIGINT", new Codec(UnaryOperator.identity(), JsonParser::getLongValue)),
-          Map.entry("FLOAT", new Codec(UnaryOperator.identity(), parser -> (float) parser.getDoubleValue())),
+          Map.entry(
+              "FLOAT",
+              new Codec(UnaryOperator.identity(), parser -> (float) parser.getDoubleValue())),
           Map.entry("DOUBLE", new Codec(UnaryOperator.identity(), JsonParser::getDoubleValue)),
           Map.entry("VARCHAR", new Codec(UnaryOperator.identity(), JsonParser::getText)),
-          Map.entry("UUID", new Codec(UnaryOperator.identity(), parser -> UUID.fromString(parser.getText()))),
-          Map.entry("BLOB", new Codec(bytes -> "base64(" + bytes + ")", JsonParser::getBinaryValue)),
-          Map.entry("DECIMAL", new Codec(number -> number + "::VARCHAR", parser -> new BigDecimal(parser.getText()))),
+          Map.entry(
+              "UUID",
+              new Codec(UnaryOperator.identity(), parser -> UUID.fromString(parser.getText()))),
+          Map.entry(
+              "BLOB", new Codec(bytes -> "base64(" + bytes + ")", JsonParser::getBinaryValue)),
+          Map.entry(
+              "DECIMAL",
+              new Codec(
+                  number -> number + "::VARCHAR", parser -> new BigDecimal(parser.getText()))),
           Map.entry(
               "DATE",
               new Codec(
@@ -136,7 +149,8 @@ public final class NestedResult {
 
   private static Codec createListCodec(Codec element, String variable) {
     return new Codec(
-        list -> "list_transform(%s, lambda %s: %s)".formatted(list, variable, element.encode(variable)),
+        list ->
+            "list_transform(%s, lambda %s: %s)".formatted(list, variable, element.encode(variable)),
         parser -> {
           List<@Nullable Object> elements = new ArrayList<>();
           while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -163,7 +177,8 @@ public final class NestedResult {
 
   private static Codec createStructCodec(List<String> names, List<Codec> fields) {
     return new Codec(
-        struct -> "CASE WHEN %s IS NOT NULL THEN %s END".formatted(struct, formatStruct(struct, fields)),
+        struct ->
+            "CASE WHEN %s IS NOT NULL THEN %s END".formatted(struct, formatStruct(struct, fields)),
         parser -> {
           Map<String, @Nullable Object> values = LinkedHashMap.newLinkedHashMap(names.size());
           for (int index = 0; index < names.size(); index++) {
@@ -176,7 +191,14 @@ public final class NestedResult {
 
   private static String formatStruct(String struct, List<Codec> fields) {
     return IntStream.range(0, fields.size())
-        .mapToObj(index -> "f%s := %s".formatted(index, fields.get(index).encode("struct_extract_at(%s, %s)".formatted(struct, index + 1))))
+        .mapToObj(
+            index ->
+                "f%s := %s"
+                    .formatted(
+                        index,
+                        fields
+                            .get(index)
+                            .encode("struct_extract_at(%s, %s)".formatted(struct, index + 1))))
         .collect(Collectors.joining(", ", "struct_pack(", ")"));
   }
 
@@ -194,7 +216,9 @@ public final class NestedResult {
       Codec codec =
           depth > MAX_DEPTH
               ? null
-              : skipText("STRUCT(") ? parseStruct(depth) : skipText("MAP(") ? parseMap(depth) : parseScalar();
+              : skipText("STRUCT(")
+                  ? parseStruct(depth)
+                  : skipText("MAP(") ? parseMap(depth) : parseScalar();
       for (int listDepth = depth; codec != null && skipText("[]"); listDepth++) {
         codec = listDepth > MAX_DEPTH ? null : createListCodec(codec, createVariable());
       }
@@ -219,7 +243,9 @@ public final class NestedResult {
     private @Nullable Codec parseMap(int depth) {
       Codec key = parseType(depth + 1);
       Codec value = skipText(", ") ? parseType(depth + 1) : null;
-      return key != null && value != null && skipText(")") ? createMapCodec(key, value, createVariable()) : null;
+      return key != null && value != null && skipText(")")
+          ? createMapCodec(key, value, createVariable())
+          : null;
     }
 
     private @Nullable Codec parseScalar() {

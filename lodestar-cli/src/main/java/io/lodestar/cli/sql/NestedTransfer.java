@@ -1,21 +1,18 @@
 package io.lodestar.cli.sql;
 
-import io.lodestar.core.row.NestedValue;
-import java.nio.charset.StandardCharsets;
-import java.io.ByteArrayOutputStream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import com.fasterxml.jackson.core.JsonGenerator;
-import org.jspecify.annotations.Nullable;
-import io.lodestar.core.row.RowReader;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.lodestar.core.json.JsonValues;
-import io.lodestar.core.row.NestedValues;
+import io.lodestar.core.row.NestedValue;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.HexFormat;
@@ -78,22 +75,25 @@ final class NestedTransfer {
       case Float number -> number.doubleValue();
       case byte[] bytes -> BLOB_ESCAPES.formatHex(bytes);
       case LocalDate date ->
-          formatTime(date, date.toEpochDay(), Integer.MAX_VALUE, date.toEpochDay() > Integer.MIN_VALUE);
+          formatTime(
+              date, date.toEpochDay(), Integer.MAX_VALUE, date.toEpochDay() > Integer.MIN_VALUE);
       case Instant time ->
-          formatTime(time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
+          formatTime(
+              time, Timestamps.toMicros(time), Long.MAX_VALUE, !time.isBefore(MIN_TIMESTAMP));
       default -> value;
     };
   }
 
-  /** {@code count} is the value's days or microseconds, and {@code infinity} is DuckDB's count for that. */
+  /**
+   * {@code count} is the value's days or microseconds, and {@code infinity} is DuckDB's count for
+   * that.
+   */
   private static String formatTime(Object value, long count, long infinity, boolean isInRange) {
     if (count == infinity || count == -infinity) {
       return count > 0 ? "infinity" : "-infinity";
     }
     checkArgument(
-        isInRange,
-        "a nested column has the value %s, which is before the range of DuckDB",
-        value);
+        isInRange, "a nested column has the value %s, which is before the range of DuckDB", value);
     String text = value.toString();
     return text.startsWith("+") ? text.substring(1) : text;
   }

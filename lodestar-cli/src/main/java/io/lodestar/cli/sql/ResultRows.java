@@ -1,6 +1,7 @@
 package io.lodestar.cli.sql;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.ResultSet;
@@ -141,7 +142,10 @@ public final class ResultRows {
   }
 
   /** DuckDB does not check the keys of the maps that it reads from Parquet. */
-  static void addEntry(Map<@Nullable Object, @Nullable Object> entries, @Nullable Object key, @Nullable Object value) {
+  static void addEntry(
+      Map<@Nullable Object, @Nullable Object> entries,
+      @Nullable Object key,
+      @Nullable Object value) {
     checkArgument(!entries.containsKey(key), "a map has the key '%s' twice", key);
     entries.put(key, value);
   }

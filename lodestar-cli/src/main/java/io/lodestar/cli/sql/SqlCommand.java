@@ -1,7 +1,5 @@
 package io.lodestar.cli.sql;
 
-import java.util.Collections;
-import java.util.StringJoiner;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.cli.ClientOptions;
@@ -18,11 +16,13 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -246,15 +246,19 @@ public final class SqlCommand implements Callable<Integer> {
     long endRow = end.getLong(1);
     List<@Nullable NestedResult> nestedColumns = new ArrayList<>();
     var expressions = new StringJoiner(", ");
-    for (ResultSet columns = statement.executeQuery("DESCRIBE _lodestar.result"); columns.next(); ) {
+    for (ResultSet columns = statement.executeQuery("DESCRIBE _lodestar.result");
+        columns.next(); ) {
       NestedResult nested = NestedResult.forType(columns.getString(2));
       nestedColumns.add(nested);
-      expressions.add(nested == null ? columns.getString(1) : nested.formatExpression(columns.getString(1)));
+      expressions.add(
+          nested == null ? columns.getString(1) : nested.formatExpression(columns.getString(1)));
     }
     for (long row = 0; row < endRow; row += PAGE_ROW_COUNT) {
       readRows(
           statement.executeQuery(
-              "SELECT " + expressions + " FROM _lodestar.result WHERE rowid >= "
+              "SELECT "
+                  + expressions
+                  + " FROM _lodestar.result WHERE rowid >= "
                   + row
                   + " AND rowid < "
                   + (row + PAGE_ROW_COUNT)),
@@ -302,14 +306,19 @@ public final class SqlCommand implements Callable<Integer> {
   }
 
   /** {@code nestedColumns} has null for each column that the driver converts. */
-  private void readRows(ResultSet results, List<@Nullable NestedResult> nestedColumns, Consumer<@Nullable Object[]> consumer)
+  private void readRows(
+      ResultSet results,
+      List<@Nullable NestedResult> nestedColumns,
+      Consumer<@Nullable Object[]> consumer)
       throws SQLException {
     int columnCount = nestedColumns.size();
     @Nullable Object[] row;
     while ((row = ResultRows.readNextRow(results, columnCount)) != null) {
       for (int column = 0; column < columnCount; column++) {
         NestedResult nested = nestedColumns.get(column);
-        row[column] = infiniteTimes.formatInfinities(nested == null ? row[column] : nested.decodeValue(row[column]));
+        row[column] =
+            infiniteTimes.formatInfinities(
+                nested == null ? row[column] : nested.decodeValue(row[column]));
       }
       consumer.accept(row);
     }

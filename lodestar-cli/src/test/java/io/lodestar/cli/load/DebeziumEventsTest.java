@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DebeziumEventsTest {
   private static final Schema SCHEMA =
       Schema.parse(
-          "id INT, note STRING, price DECIMAL(30,2), born DATE, seen TIMESTAMP, ratio DOUBLE",
+          "id INT, note STRING, price DECIMAL(30,2), born DATE, seen TIMESTAMP, ratio DOUBLE, days ARRAY<DATE>, size ROW<scale INT, value DECIMAL(4,2)>, tags MAP<STRING, DATE>",
           "id");
 
   private final DebeziumEvents events = new DebeziumEvents();
@@ -28,6 +28,10 @@ class DebeziumEventsTest {
           {'op':'u','before':{'id':1},'after':{'id':1,'ratio':-0.0}} | {'op':'upsert','row':{'id':1,'ratio':-0.0}}
           {'op':'c','after':{'id':1,'price':12345678901234567890.12}} | {'op':'upsert','row':{'id':1,'price':12345678901234567890.12}}
           {'op':'c','after':{'id':1,'price':'1.50','born':1}} | {'op':'upsert','row':{'id':1,'price':'1.50','born':'1970-01-02'}}
+          {'op':'c','after':{'id':1,'days':[1,null],'size':{'scale':1,'value':2}}} | {'op':'upsert','row':{'id':1,'days':['1970-01-02',null],'size':{'scale':1,'value':2}}}
+          {'op':'c','after':{'id':1,'tags':'{\\'a\\': null}'}} | {'op':'upsert','row':{'id':1,'tags':{'a':null}}}
+          {'op':'u','after':{'id':1,'days':['__debezium_unavailable_value']}} | {'op':'update','key':{'id':1},'set':{}}
+          {'op':'u','after':{'id':1,'days':[95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101]}} | {'op':'update','key':{'id':1},'set':{}}
           {'op':'d','before':{'id':1,'note':''},'after':null} | {'op':'delete','key':{'id':1}}
           {'op':'u','after':{'id':1,'note':'__debezium_unavailable_value','ratio':2}} | {'op':'update','key':{'id':1},'set':{'ratio':2}}
           {'op':'u','after':{'id':1,'note':'__debezium_unavailable_value'}} | {'op':'update','key':{'id':1},'set':{}}
@@ -45,6 +49,9 @@ class DebeziumEventsTest {
           price | 'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'} | '/2k=' | -1.51
           price | 'io.debezium.data.VariableScaleDecimal' | {'scale':1,'value':'Dw=='} | 1.5
           price | null | '1234' | '1234'
+          days | null,'items':{'name':'io.debezium.time.Date'} | [-1] | ['1969-12-31']
+          tags | null,'values':{'name':'io.debezium.time.Date'} | {'a':-1} | {'a':'1969-12-31'}
+          size | null,'fields':[{'field':'value','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}}] | {'value':'/2k='} | {'value':-1.51}
           born | 'io.debezium.time.Date' | -1 | '1969-12-31'
           seen | 'io.debezium.time.Timestamp' | 1001 | '1970-01-01T00:00:01.001Z'
           seen | 'io.debezium.time.MicroTimestamp' | -1 | '1969-12-31T23:59:59.999999Z'

@@ -343,6 +343,43 @@ class ForeignFileTest {
                 .toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"nested.parquet", "nested-int96.parquet"})
+  void correctsTheScalarsInsideNestedValues(String name) throws IOException {
+    options.ignoresUnknownColumns = true;
+    Path file = FILES.resolve(name);
+    assertThat(
+            readFile(
+                "id INT, items ARRAY<ROW<count INT, price DECIMAL(9,2), seen TIMESTAMP>>, days MAP<STRING, ARRAY<DATE>>",
+                file))
+        .containsExactly(
+            "1|[{count=200, price=19.99, seen=1969-12-31T23:59:59.999999Z}, null]|{a=null, b=[1500-02-20]}",
+            "2|[]|{}",
+            "3|null|null");
+    assertThatThrownBy(() -> readFile("id INT, repeated MAP<STRING, ARRAY<DATE>>", file))
+        .hasMessageMatching("(?is).*(twice|unique).*");
+    assertThatThrownBy(() -> readFile("id INT, items ARRAY<ROW<count INT>>", file))
+        .hasMessageContaining("column 'items[0]' has no field 'seen'");
+    assertThatThrownBy(() -> readFile("id INT, precise ARRAY<TIMESTAMP>", file))
+        .hasMessageContainingAll("column 'precise[0]'", "--truncate-timestamps");
+    options.truncatesTimestamps = true;
+    assertThat(readFile("id INT, precise ARRAY<TIMESTAMP>", file))
+        .startsWith("1|[1970-01-01T00:00:00.000001Z]");
+  }
+
+  @Test
+  void readsNestedValuesAsJsonInText() throws IOException {
+    String columns = "id INT, sizes ARRAY<DOUBLE>";
+    assertThat(readText(columns, "id;sizes\n1;[1.5,null]\n2;\n3;\"[\"\"NaN\"\"]\"\n"))
+        .containsExactly("1|[1.5, null]", "2|null", "3|[NaN]");
+    assertThat(readText(columns, "{\"id\": 1, \"sizes\": [NaN]}\n{\"id\": 2, \"sizes\": \"[2]\"}"))
+        .containsExactly("1|[NaN]", "2|[2.0]");
+    assertThatThrownBy(() -> readText(columns, "id,sizes\n1,\"{1,2}\"\n"))
+        .hasMessageContaining("column 'sizes' has type ARRAY<DOUBLE> and cannot hold");
+    assertThatThrownBy(() -> readText(columns, "id,sizes\n1,[1 2]\n"))
+        .hasMessageContainingAll("column 'sizes'", "invalid JSON");
+  }
+
   /** The file's values take 6 GB, which is more than the heap. */
   @Test
   void readsRepeatedLargeValuesInSmallPages() throws IOException {

@@ -1,7 +1,5 @@
 package io.lodestar.core.json;
 
-import io.lodestar.core.row.NestedValue;
-import java.util.function.UnaryOperator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -13,6 +11,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import io.lodestar.core.row.NestedValue;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.TypeCodec;
 import io.lodestar.core.row.Values;
@@ -26,6 +25,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,9 +106,14 @@ public final class JsonValues {
     }
   }
 
-  /** Writes a nested value from its cell. {@code mapper} replaces its scalars, and must keep strings. */
-  public static void writeNested(JsonGenerator generator, NestedValue value, UnaryOperator<Object> mapper) throws IOException {
-    NestedJson.writeCell(generator, value.getType(), value.getArray(), value.getCellOffset(), mapper);
+  /**
+   * Writes a nested value from its cell. {@code mapper} replaces its scalars, and must keep
+   * strings.
+   */
+  public static void writeNested(
+      JsonGenerator generator, NestedValue value, UnaryOperator<Object> mapper) throws IOException {
+    NestedJson.writeCell(
+        generator, value.getType(), value.getArray(), value.getCellOffset(), mapper);
   }
 
   /** Returns what {@link #write} writes. */

@@ -1,26 +1,20 @@
 package io.lodestar.core.json;
 
-import io.lodestar.core.row.NestedValue;
-import io.lodestar.core.row.NestedBuilder;
 import static java.util.Objects.requireNonNull;
-import java.util.function.UnaryOperator;
-import io.lodestar.core.bytes.Bytes;
-import io.lodestar.core.row.NestedCursor;
-import io.lodestar.core.row.Cells;
-import io.lodestar.core.schema.DataType;
-import com.fasterxml.jackson.core.JsonGenerator;
-import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.row.Cells;
+import io.lodestar.core.row.NestedBuilder;
+import io.lodestar.core.row.NestedCursor;
+import io.lodestar.core.row.NestedValue;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 
 /** The nested part of {@link JsonValues}. */
 final class NestedJson {
@@ -29,7 +23,8 @@ final class NestedJson {
   /** Returns whether the current token opens a value of the nested {@code type}. */
   static boolean startsValue(JsonParser parser, DataType type) {
     return type.isNested()
-        && parser.hasToken(type.kind() == DataType.Kind.ARRAY ? JsonToken.START_ARRAY : JsonToken.START_OBJECT);
+        && parser.hasToken(
+            type.kind() == DataType.Kind.ARRAY ? JsonToken.START_ARRAY : JsonToken.START_OBJECT);
   }
 
   /** Encodes the value that {@link #startsValue} has found, without building its lists and maps. */
@@ -39,10 +34,16 @@ final class NestedJson {
     return builder.build();
   }
 
-  static void writeCell(JsonGenerator generator, DataType type, byte[] array, int offset, UnaryOperator<Object> mapper)
+  static void writeCell(
+      JsonGenerator generator,
+      DataType type,
+      byte[] array,
+      int offset,
+      UnaryOperator<Object> mapper)
       throws IOException {
     if (type.isText()) {
-      generator.writeUTF8String(array, Cells.getContentOffset(array, offset), Bytes.getVarInt(array, offset));
+      generator.writeUTF8String(
+          array, Cells.getContentOffset(array, offset), Bytes.getVarInt(array, offset));
       return;
     }
     if (!type.isNested()) {
@@ -104,5 +105,4 @@ final class NestedJson {
       throw Values.addParent(e, map, key, null);
     }
   }
-
 }

@@ -22,7 +22,7 @@ public final class Cells {
 
   /** Encodes {@code value} after {@link Values#convert}, whose exceptions it passes on. */
   public static void write(Column column, Object value, ByteWriter output) {
-TypeCodec.of(column.type()).writeCell(column.type(), Values.convert(column, value), output);
+    TypeCodec.of(column.type()).writeCell(column.type(), Values.convert(column, value), output);
   }
 
   /**

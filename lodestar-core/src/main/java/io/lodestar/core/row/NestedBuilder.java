@@ -16,9 +16,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one array, map or row as the canonical cell that {@link NestedCursor} describes. Entries and
- * fields can come in any order. An item is null unless a value follows it. Invalid input throws {@link
- * IllegalArgumentException}, after which the builder is unusable.
+ * Encodes one array, map or row as the canonical cell that {@link NestedCursor} describes. Entries
+ * and fields can come in any order. An item is null unless a value follows it. Invalid input throws
+ * {@link IllegalArgumentException}, after which the builder is unusable.
  */
 public final class NestedBuilder {
   private static final int ABSENT = -1;
@@ -74,8 +74,12 @@ public final class NestedBuilder {
 
   /** Starts the next element of an array. */
   public void addElement() {
-    String limit = items.getLength() > Limits.MAX_ROW_BYTES ? Limits.MAX_ROW_BYTES + " bytes" : null;
-    checkLimit(itemOffsets.size() > Limits.MAX_NESTED_SCALAR_COUNT ? Limits.MAX_NESTED_SCALAR_COUNT + " scalars and nulls" : limit);
+    String limit =
+        items.getLength() > Limits.MAX_ROW_BYTES ? Limits.MAX_ROW_BYTES + " bytes" : null;
+    checkLimit(
+        itemOffsets.size() > Limits.MAX_NESTED_SCALAR_COUNT
+            ? Limits.MAX_NESTED_SCALAR_COUNT + " scalars and nulls"
+            : limit);
     itemOffsets.add(items.getLength());
   }
 
@@ -92,12 +96,18 @@ public final class NestedBuilder {
     }
   }
 
-  /** Starts a field of a row. The search begins after the last field, since most input is in order. */
+  /**
+   * Starts a field of a row. The search begins after the last field, since most input is in order.
+   */
   public void addField(@Nullable Object name) {
     for (int step = 0; step < children.size(); step++) {
       currentChild = currentChild + 1 == children.size() ? 0 : currentChild + 1;
       if (children.get(currentChild).name().equals(name)) {
-        checkArgument(itemsByField[currentChild] == ABSENT, "column '%s' has the field '%s' twice", column.name(), name);
+        checkArgument(
+            itemsByField[currentChild] == ABSENT,
+            "column '%s' has the field '%s' twice",
+            column.name(),
+            name);
         itemsByField[currentChild] = itemOffsets.size();
         addElement();
         return;
@@ -141,8 +151,13 @@ public final class NestedBuilder {
   /** Returns {@code failure}, which concerns the current item's value, with the path to that. */
   public IllegalArgumentException addPath(IllegalArgumentException failure) {
     int item = itemOffsets.size() - 1;
-    Object index = kind == DataType.Kind.ARRAY ? (Object) item : kind == DataType.Kind.MAP ? readKey(item) : null;
-    return failure instanceof LimitException ? failure : Values.addParent(failure, column, getItemColumn(), index);
+    Object index =
+        kind == DataType.Kind.ARRAY
+            ? (Object) item
+            : kind == DataType.Kind.MAP ? readKey(item) : null;
+    return failure instanceof LimitException
+        ? failure
+        : Values.addParent(failure, column, getItemColumn(), index);
   }
 
   public NestedValue build() {
@@ -193,7 +208,8 @@ public final class NestedBuilder {
   /** Appends the cell, and clears this builder. */
   private void writeCell(ByteWriter output) {
     int count = kind == DataType.Kind.ROW ? children.size() : itemOffsets.size();
-    int @Nullable [] order = kind == DataType.Kind.ROW ? itemsByField : kind == DataType.Kind.MAP ? sortEntries() : null;
+    int @Nullable [] order =
+        kind == DataType.Kind.ROW ? itemsByField : kind == DataType.Kind.MAP ? sortEntries() : null;
     itemOffsets.add(items.getLength());
     int lengthOffset = output.reserve(1);
     if (kind == DataType.Kind.ROW) {
@@ -211,9 +227,13 @@ public final class NestedBuilder {
       int length = item == ABSENT ? 0 : itemOffsets.getInt(item + 1) - start;
       output.writeBytes(items.getArray(), start, length);
       // No cell is empty.
-      if (length == (kind == DataType.Kind.MAP ? Cells.getLength(getKeyType(), items.getArray(), start) : 0)) {
+      if (length
+          == (kind == DataType.Kind.MAP
+              ? Cells.getLength(getKeyType(), items.getArray(), start)
+              : 0)) {
         Bytes.setBit(output.getArray(), nullsOffset, index);
-        size.addLeaves(children.get(kind == DataType.Kind.ROW ? index : children.size() - 1).type());
+        size.addLeaves(
+            children.get(kind == DataType.Kind.ROW ? index : children.size() - 1).type());
       }
     }
     output.finishSizedSection(lengthOffset);
@@ -237,7 +257,8 @@ public final class NestedBuilder {
 
   private int compareKeys(int leftItem, int rightItem) {
     byte[] array = items.getArray();
-    return Cells.compare(getKeyType(), array, itemOffsets.getInt(leftItem), array, itemOffsets.getInt(rightItem));
+    return Cells.compare(
+        getKeyType(), array, itemOffsets.getInt(leftItem), array, itemOffsets.getInt(rightItem));
   }
 
   private Object readKey(int item) {
@@ -250,7 +271,8 @@ public final class NestedBuilder {
 
   private void checkLimit(@Nullable String exceededLimit) {
     if (exceededLimit != null) {
-      throw new LimitException("column '%s' has more than %s in one value".formatted(root.name(), exceededLimit));
+      throw new LimitException(
+          "column '%s' has more than %s in one value".formatted(root.name(), exceededLimit));
     }
   }
 }

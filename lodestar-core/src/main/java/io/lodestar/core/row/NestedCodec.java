@@ -1,24 +1,25 @@
 package io.lodestar.core.row;
 
-import java.util.RandomAccess;
-import java.util.Arrays;
-import com.google.common.collect.ForwardingMap;
 import com.google.common.collect.ForwardingList;
+import com.google.common.collect.ForwardingMap;
 import com.google.common.collect.Maps;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.DataType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code ARRAY}, {@code MAP} and {@code ROW}, whose cells {@link NestedCursor} describes. {@link NestedBuilder} converts their values. They have no order, and their text
- * is JSON.
+ * {@code ARRAY}, {@code MAP} and {@code ROW}, whose cells {@link NestedCursor} describes. {@link
+ * NestedBuilder} converts their values. They have no order, and their text is JSON.
  */
 final class NestedCodec extends TypeCodec {
-  static final class ListValue extends ForwardingList<@Nullable Object> implements NestedValue, RandomAccess {
+  static final class ListValue extends ForwardingList<@Nullable Object>
+      implements NestedValue, RandomAccess {
     private final DataType type;
     private final byte[] array;
     private final int offset;
@@ -61,7 +62,8 @@ final class NestedCodec extends TypeCodec {
     }
   }
 
-  static final class MapValue extends ForwardingMap<Object, @Nullable Object> implements NestedValue {
+  static final class MapValue extends ForwardingMap<Object, @Nullable Object>
+      implements NestedValue {
     private final DataType type;
     private final byte[] array;
     private final int offset;
@@ -93,7 +95,8 @@ final class NestedCodec extends TypeCodec {
       Map<Object, @Nullable Object> result = decoded;
       if (result == null) {
         var cursor = new NestedCursor(type, array, offset);
-        Map<Object, @Nullable Object> entries = Maps.newLinkedHashMapWithExpectedSize(cursor.getCount());
+        Map<Object, @Nullable Object> entries =
+            Maps.newLinkedHashMapWithExpectedSize(cursor.getCount());
         while (cursor.next()) {
           Object key =
               type.kind() == DataType.Kind.ROW
@@ -120,7 +123,9 @@ final class NestedCodec extends TypeCodec {
 
   /** The value and its parts keep {@code array}, which must not change. */
   static NestedValue wrapCell(DataType type, byte[] array, int offset) {
-    return type.kind() == DataType.Kind.ARRAY ? new ListValue(type, array, offset) : new MapValue(type, array, offset);
+    return type.kind() == DataType.Kind.ARRAY
+        ? new ListValue(type, array, offset)
+        : new MapValue(type, array, offset);
   }
 
   @Override
@@ -149,7 +154,9 @@ final class NestedCodec extends TypeCodec {
       return null;
     }
     DataType type = cursor.getValueType();
-    return type.isNested() ? wrapCell(type, array, cursor.getValueOffset()) : Cells.read(type, array, cursor.getValueOffset());
+    return type.isNested()
+        ? wrapCell(type, array, cursor.getValueOffset())
+        : Cells.read(type, array, cursor.getValueOffset());
   }
 
   private static IllegalArgumentException newScalarOnlyException(DataType type) {

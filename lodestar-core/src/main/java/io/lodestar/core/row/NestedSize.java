@@ -6,7 +6,10 @@ import io.lodestar.core.schema.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Measures what one nested value expands to in Parquet and in JSON. Its cell takes one bit for a null. */
+/**
+ * Measures what one nested value expands to in Parquet and in JSON. Its cell takes one bit for a
+ * null.
+ */
 final class NestedSize {
   private long scalarCount;
   private long nameBytes;

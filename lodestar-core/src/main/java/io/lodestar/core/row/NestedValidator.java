@@ -75,7 +75,6 @@ final class NestedValidator {
     }
   }
 
-
   private static void check(boolean isCanonical) {
     if (!isCanonical) {
       throw new MalformedDataException("the nested cell is not canonical");

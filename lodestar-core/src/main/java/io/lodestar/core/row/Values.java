@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.common.math.DoubleMath;
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.SchemaMismatchException;
@@ -37,7 +36,7 @@ public final class Values {
   public static Object convert(Column column, Object value) {
     DataType type = column.type();
     if (type.isNested()) {
-return NestedBuilder.convertValue(column, value);
+      return NestedBuilder.convertValue(column, value);
     }
     try {
       Object converted = TypeCodec.of(type).convertValue(type, value);
@@ -151,8 +150,7 @@ return NestedBuilder.convertValue(column, value);
   }
 
   /** Returns the exception for a {@code name} that is no field of the row {@code column}. */
-  static IllegalArgumentException newUnknownFieldException(
-      Column column, @Nullable Object name) {
+  static IllegalArgumentException newUnknownFieldException(Column column, @Nullable Object name) {
     return new SchemaMismatchException(
         "column '%s' has no field '%s'; its fields are %s"
             .formatted(

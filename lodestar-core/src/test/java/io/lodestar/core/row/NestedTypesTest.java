@@ -1,6 +1,5 @@
 package io.lodestar.core.row;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaChange;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -174,7 +174,9 @@ class NestedTypesTest {
           .isEqualTo(cell);
       Schema schema = Schema.parse("id INT, " + column, "id");
       var row = new RowBuilder(schema).set(0, 1).set(1, value);
-      var projection = new JsonValues.Projection(new RowReader(schema).wrap(row.toKey(), row.toValue()), new int[] {1});
+      var projection =
+          new JsonValues.Projection(
+              new RowReader(schema).wrap(row.toKey(), row.toValue()), new int[] {1});
       assertThat(JsonValues.format(projection)).isEqualTo(JsonValues.format(Map.of("c", decoded)));
     }
   }
@@ -214,9 +216,11 @@ class NestedTypesTest {
   void limitsTheFieldNamesThatJsonRepeats() {
     var column = Column.parse("c ARRAY<ROW<" + "f".repeat(Limits.MAX_NAME_LENGTH) + " INT>>");
     int maxCount = Limits.MAX_NESTED_NAME_BYTES / Limits.MAX_NAME_LENGTH;
-    assertThat(isValid(column, encodeCell(column, Collections.nCopies(maxCount, Map.of())))).isTrue();
+    assertThat(isValid(column, encodeCell(column, Collections.nCopies(maxCount, Map.of()))))
+        .isTrue();
     List<Object> tooMany = Collections.nCopies(maxCount + 1, Map.of());
-    assertThatThrownBy(() -> encodeCell(column, tooMany)).hasMessage("column 'c' has more than 4194304 bytes of field names in one value");
+    assertThatThrownBy(() -> encodeCell(column, tooMany))
+        .hasMessage("column 'c' has more than 4194304 bytes of field names in one value");
     assertThat(isValid(column, encodeCell(Column.parse("c ARRAY<ROW<f INT>>"), tooMany))).isFalse();
   }
 
@@ -227,7 +231,8 @@ class NestedTypesTest {
     Object value = Cells.read(column.type(), cell, 0);
     Arrays.fill(cell, (byte) 0);
     assertThat(value).isEqualTo(List.of(Map.of("a", 1, "b", 2))).hasToString("[{a=1, b=2}]");
-    assertThat(Values.convert(Column.parse("c ARRAY<ROW<b BIGINT, a BIGINT>>"), value)).isEqualTo(List.of(Map.of("a", 1L, "b", 2L)));
+    assertThat(Values.convert(Column.parse("c ARRAY<ROW<b BIGINT, a BIGINT>>"), value))
+        .isEqualTo(List.of(Map.of("a", 1L, "b", 2L)));
     assertThatThrownBy(((List<?>) value)::clear).isInstanceOf(UnsupportedOperationException.class);
   }
 

@@ -26,6 +26,7 @@ final class CellJson {
 
   private static final byte[] TRUE = encodeText("true");
   private static final byte[] FALSE = encodeText("false");
+
   /** Only several nested values that consist of nulls and field names can reach this. */
   private static final int MAX_RECORD_BYTES = 32 << 20;
 

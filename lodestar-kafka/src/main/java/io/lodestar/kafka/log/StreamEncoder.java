@@ -1,6 +1,5 @@
 package io.lodestar.kafka.log;
 
-import org.jspecify.annotations.Nullable;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.kafka.table.TableSource;
@@ -10,13 +9,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the changes of one stream into record batches. It is unusable after a failure. */
 final class StreamEncoder {
   private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final int MAX_READ_BYTES = 2 << 20;
 
-  /** A read ends inside a cursor from this size, since nulls take far more as JSON than in a block. */
+  /**
+   * A read ends inside a cursor from this size, since nulls take far more as JSON than in a block.
+   */
   private static final int MAX_EXPANDED_READ_BYTES = 8 << 20;
 
   private static final int MAX_SPARE_BYTES = 4 << 20;
@@ -44,7 +46,8 @@ final class StreamEncoder {
   List<EncodedBatch> readBatches(Duration timeout) {
     List<EncodedBatch> batches = new ArrayList<>();
     readBytes = 0;
-    boolean hasChanges = appendChanges(unfinishedCursor == null ? stream.poll(timeout) : unfinishedCursor, batches);
+    boolean hasChanges =
+        appendChanges(unfinishedCursor == null ? stream.poll(timeout) : unfinishedCursor, batches);
     while (hasChanges && !hasBacklog()) {
       hasChanges = appendChanges(stream.poll(Duration.ZERO), batches);
     }

@@ -1,6 +1,5 @@
 package io.lodestar.server.api;
 
-import io.lodestar.core.row.NestedValue;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.server.api.JsonExchanges.newResult;
 import static io.lodestar.server.http.HandlerWaits.await;
@@ -17,6 +16,7 @@ import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.row.NestedValue;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.api.ByteBudget.Reservation;

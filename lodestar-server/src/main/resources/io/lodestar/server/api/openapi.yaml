@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >
     Writes, lookups, scans and change streams, on the HTTP port of any node. Decimals, dates,
-    timestamps (ISO 8601) and UUIDs are strings, and bytes are base64.
+    timestamps (ISO 8601) and UUIDs are strings, and bytes are base64. An ARRAY is an array, and
+    a MAP or a ROW is an object.
 servers:
   - url: http://127.0.0.1:7480
 security:
