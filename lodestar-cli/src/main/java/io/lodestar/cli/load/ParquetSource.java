@@ -125,7 +125,7 @@ final class ParquetSource implements FieldSource {
     long byteCount =
         footer.listChunks().stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum();
     long valueCount = footer.listChunks().stream().mapToLong(ColumnMetaData::getNum_values).sum();
-    double rowBytes = Math.max(byteCount, (double) BYTES_PER_VALUE * valueCount) / rowCount;
+    double rowBytes = (double) Math.max(byteCount, BYTES_PER_VALUE * valueCount) / rowCount;
     pageRowCount = Math.clamp((long) (PAGE_BYTES / rowBytes), 1, MAX_PAGE_ROW_COUNT);
     var calendar = new LegacyCalendar(footer.metadata());
     // DuckDB truncates an INT96 correctly, but a count of nanoseconds toward 1970.
