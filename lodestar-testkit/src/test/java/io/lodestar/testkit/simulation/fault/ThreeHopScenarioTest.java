@@ -9,6 +9,7 @@ import io.lodestar.client.LeadershipProof;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,16 +183,22 @@ class ThreeHopScenarioTest {
             .filter(node -> node.findReplica(scenario.groupId).isEmpty())
             .findFirst()
             .orElseThrow();
-    // The learner joins the group, but its leader never hears that it has caught up.
-    learner.getHost().setFrameDelay(frame -> frame[0] == FrameType.PEER_MESSAGES ? 1L << 40 : 0);
+    ReplicaHost host = learner.getNode().getShards().getFirst().getReplicaHost();
+    BooleanSupplier hasRecovered =
+        () -> host.getMinConfirmedTerm(leader.getId(), scenario.groupId) != Long.MAX_VALUE;
+    // The leader never hears that the learner has caught up.
+    learner
+        .getHost()
+        .setFrameDelay(
+            frame ->
+                frame[0] == FrameType.PEER_MESSAGES && hasRecovered.getAsBoolean() ? 1L << 40 : 0);
     scenario.await(
         getContext(scenario.workload.getAdminClient())
             .call(
                 AdminRpcs.DRAIN_NODE,
                 new AdminRpcs.DrainNode(
                     new UUID(0, 1), voters.getFirst().getId(), false, Long.MAX_VALUE)));
-    scenario.cluster.pollUntil(
-        "the learner has joined", () -> learner.findReplica(scenario.groupId).isPresent());
+    scenario.cluster.pollUntil("the learner has recovered", hasRecovered);
     scenario.cluster.setClientRacks(
         List.of("abcd".substring(learner.getId() - 1, learner.getId())));
     RecordingClient reader = scenario.workload.addClient(Duration.ofSeconds(60));
