@@ -54,7 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One cycle for a shard's work](shard-cycle.md)
 - [One log per leader shard and replica set](shared-logs.md)
 - [The shared WAL](wal.md)
-- [ReadIndex or a lease](proof-of-leadership.md)
+- [Three hops, ReadIndex or a lease](proof-of-leadership.md)
 - [Failover trials on real processes](failover.md)
 - [Latency through faults and steps](fault-latency.md)
 - [Peers judge a slow machine](slow-machines.md)

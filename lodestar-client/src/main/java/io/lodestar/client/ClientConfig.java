@@ -90,7 +90,7 @@ public record ClientConfig(
         true,
         Priority.NORMAL,
         "",
-        LeadershipProof.READ_INDEX);
+        LeadershipProof.THREE_HOP);
   }
 
   public ClientConfig withCredentialsDirectory(@Nullable Path directory) {

@@ -336,7 +336,7 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
         byte[] frame = requests.remove();
         if (frame[0] == FrameType.RPC_REQUEST) {
           rpc.onFrame(serverSide, frame);
-        } else {
+        } else if (frame[0] != FrameType.LOOKUP_NONCE) {
           serverSide.send(serveDataFrame(frame));
         }
       }

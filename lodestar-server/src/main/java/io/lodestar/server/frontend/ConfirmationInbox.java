@@ -68,7 +68,8 @@ final class ConfirmationInbox {
     nonce = announcement.nonce();
     followerIds = announcement.followerIds();
     proofs = new Long2ObjectOpenHashMap<>(4);
-    while (!expectedTerms.isEmpty() && isLate(expectedTerms.getFirst(), nowNanos)) {
+    while (!expectedTerms.isEmpty()
+        && nowNanos - expectedTerms.getFirst().startNanos() >= prover.getLateNanos()) {
       int followerId = expectedTerms.remove().followerId();
       if (prover.hasLink(followerId)) {
         lateFollowerIds.add(followerId);
@@ -119,7 +120,7 @@ final class ConfirmationInbox {
       ExpectedTerms expected = iterator.next();
       if (expected.nonce() == terms.nonce() && expected.followerId() == followerId) {
         iterator.remove();
-        if (isLate(expected, nowNanos)) {
+        if (nowNanos - expected.startNanos() >= prover.getMaxWaitNanos(followerId)) {
           lateFollowerIds.add(followerId);
         } else {
           lateFollowerIds.remove(followerId);
@@ -128,10 +129,6 @@ final class ConfirmationInbox {
         return;
       }
     }
-  }
-
-  private boolean isLate(ExpectedTerms expected, long nowNanos) {
-    return nowNanos - expected.startNanos() >= prover.getLateNanos();
   }
 
   private boolean expectsQuorum(Leadership leadership, long nowNanos) {

@@ -34,6 +34,7 @@ final class ConfirmationResponder implements ConnectionListener {
   private final ByteReader input = new ByteReader();
   private final ByteWriter reply = new ByteWriter();
   private int leaderId = NodeInfo.NO_NODE;
+  private long leaderThreadIndex;
 
   ConfirmationResponder(
       NodeContext node,
@@ -64,11 +65,15 @@ final class ConfirmationResponder implements ConnectionListener {
       PeerHello hello = PeerHello.decode(input);
       hello.verify(connection.getCaller(), node.metadata().get().clusterId(), node.self().id());
       leaderId = hello.sender().id();
-      registry.addResponder(leaderId, hello.linkId(), this);
+      leaderThreadIndex = hello.linkId();
       return;
     }
     if (frame[0] != FrameType.PEER_CONFIRMATION) {
       throw new MalformedDataException("frame type=" + frame[0] + " is not a confirmation");
+    }
+    if (!input.hasRemaining()) {
+      // Each keepalive registers the link, since a delayed predecessor may have replaced it.
+      registry.addResponder(leaderId, leaderThreadIndex, this);
     }
     reply.clear();
     reply.writeByte(FrameType.PEER_CONFIRMATION_REPLY);

@@ -189,9 +189,21 @@ final class LeadershipProver {
     }
   }
 
+  /**
+   * Returns how long after its lookup a peer's terms are worth waiting for. If its link is slow,
+   * that is only the time in which another peer answers a round.
+   */
+  long getMaxWaitNanos(int nodeId) {
+    ConfirmationLink link = links.get(nodeId);
+    return link != null && isSlow(link) ? medianRoundTripNanos : getLateNanos();
+  }
+
+  private boolean isSlow(ConfirmationLink link) {
+    return link.getRoundTripNanos() > 2 * medianRoundTripNanos + SLOW_MARGIN_NANOS;
+  }
+
   private boolean isPreferred(ConfirmationLink link, long nowNanos) {
-    return link.isAnswering(nowNanos, getLateNanos())
-        && link.getRoundTripNanos() <= 2 * medianRoundTripNanos + SLOW_MARGIN_NANOS;
+    return link.isAnswering(nowNanos, getLateNanos()) && !isSlow(link);
   }
 
   long getLateNanos() {

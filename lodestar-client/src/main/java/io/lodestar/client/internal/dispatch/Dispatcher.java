@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
-import io.lodestar.client.LeadershipProof;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.internal.dispatch.AbstractWriteQueue.Receiver;
 import io.lodestar.client.internal.routing.ClientContext;
@@ -238,7 +237,7 @@ public final class Dispatcher {
 
   /** A follower's thread has the link to the leader's thread of the same endpoint. */
   private int selectEndpoint() {
-    if (endpoint == 0 || config.leadershipProof() == LeadershipProof.READ_INDEX) {
+    if (endpoint == 0) {
       endpoint = Network.FIRST_CLIENT_ENDPOINT + loop.getRandom().nextInt(ENDPOINT_COUNT);
     }
     return endpoint;

@@ -155,8 +155,8 @@ public final class RandomRun {
       kinds.add(FaultKind.LOOP_PAUSE);
     }
     settings.put("wal.compression", Boolean.toString(seed >= 35_000_000 && seed / 5 % 2 == 0));
-    boolean usesThreeHops = seed >= ThreeHopLookups.FIRST_SEED && seed < ThreeHopLookups.END_SEED;
-    if (usesThreeHops) {
+    boolean addsLookups = seed >= ThreeHopLookups.FIRST_SEED && seed < ThreeHopLookups.END_SEED;
+    if (addsLookups) {
       kinds.addAll(ThreeHopLookups.FAULT_KINDS);
     }
     if (pausesClients) {
@@ -193,8 +193,8 @@ public final class RandomRun {
     if (hasRacks) {
       cluster.setClientRacks(List.of("a", "b", "c", ""));
     }
-    if (usesThreeHops) {
-      cluster.setLeadershipProof(LeadershipProof.THREE_HOP);
+    if (!addsLookups && seed / 11 % 4 == 0) {
+      cluster.setLeadershipProof(LeadershipProof.READ_INDEX);
     }
     var audits = new AuditChecker(cluster);
     var loss = new MajorityLoss(cluster, hasFaultsDuringLoss);
@@ -230,7 +230,7 @@ public final class RandomRun {
       Optional<Bursts> bursts =
           sendsBursts ? Optional.of(new Bursts(simulation, workload)) : Optional.empty();
       Optional<ThreeHopLookups> lookups =
-          usesThreeHops
+          addsLookups
               ? Optional.of(new ThreeHopLookups(simulation, workload, shape))
               : Optional.empty();
       Optional<ClockFaults> clocks =

@@ -81,8 +81,8 @@ class ProofBenchmark {
       RecordingClient client = clients.get(random.nextInt(CLIENT_COUNT));
       long startNanos = simulation.getNanoTime();
       for (int i = 0; i < batchSize; i++) {
-        // The lower of two draws makes the first keys hot.
-        var key = new ItemKey(Math.min(random.nextInt(KEY_COUNT), random.nextInt(KEY_COUNT)), 0);
+        // The square makes the first keys hot.
+        var key = new ItemKey((long) (KEY_COUNT * Math.pow(random.nextDouble(), 2)), 0);
         client
             .lookup(key)
             .thenAccept(

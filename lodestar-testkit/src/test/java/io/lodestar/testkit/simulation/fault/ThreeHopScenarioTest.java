@@ -105,6 +105,22 @@ class ThreeHopScenarioTest {
   }
 
   @Test
+  void lookupsStopWaitingForDistantFollower() {
+    Scenario scenario = createScenario(3, 3, Map.of());
+    // Its terms would never be late, but take longer than a round with the other follower.
+    findAskedFollower(scenario).getHost().setFrameDelay(_ -> 650_000);
+    for (int i = 0; i < 40; i++) {
+      runLookups(scenario, scenario.otherClient);
+    }
+
+    for (int i = 0; i < LOOKUP_COUNT; i++) {
+      assertThat(measureLookup(scenario, scenario.otherClient))
+          .isLessThan(Duration.ofNanos(800_000));
+      scenario.runMillis(7);
+    }
+  }
+
+  @Test
   void clientAsksOtherFollowerOnceTheFirstIsSilent() {
     Scenario scenario = createScenario(3, 3, Map.of());
     SimulatedNode follower = findAskedFollower(scenario);
