@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -49,6 +50,7 @@ class LargeReplicaBenchmark {
   private static final int BATCH_SIZE = 20;
   private static final int MAX_IN_FLIGHT = 20_000;
   private static final int SHARD_COUNT = 2;
+  private static final long SLOW_LOOKUP_NANOS = 10_000_000;
 
   /** That of a shard with the default {@code index.memory}. */
   private static final long FILTER_BUDGET_BYTES = (4L << 30) / 100 * 55 / SHARD_COUNT / 8;
@@ -92,7 +94,12 @@ class LargeReplicaBenchmark {
     }
 
     private void finish(Histogram latencies, boolean isCorrect) {
-      latencies.recordValue(Math.max(0, System.nanoTime() - dueNanos));
+      long latencyNanos = Math.max(0, System.nanoTime() - dueNanos);
+      latencies.recordValue(latencyNanos);
+      long second = (dueNanos - loadStartNanos) / 1_000_000_000;
+      if (latencies == lookupLatencies && second < SECONDS) {
+        slowCounts.addAndGet((int) second, latencyNanos > SLOW_LOOKUP_NANOS ? 1 : 0);
+      }
       errorCount.add(isCorrect ? 0 : 1);
       window.release();
     }
@@ -106,6 +113,11 @@ class LargeReplicaBenchmark {
   private final LongAdder errorCount = new LongAdder();
   private final Semaphore window = new Semaphore(MAX_IN_FLIGHT);
   private final RowBuilder builder = new RowBuilder(SCHEMA);
+
+  /** For each second of the current load, the lookups that exceeded {@link #SLOW_LOOKUP_NANOS}. */
+  private volatile AtomicIntegerArray slowCounts = new AtomicIntegerArray(SECONDS);
+
+  private volatile long loadStartNanos;
 
   @Test
   void measureLookupsAndRestarts(@TempDir Path directory) throws IOException {
@@ -166,6 +178,8 @@ class LargeReplicaBenchmark {
   private void runLoad(String name, Table table, int seconds) {
     lookupLatencies.reset();
     writeLatencies.reset();
+    slowCounts = new AtomicIntegerArray(SECONDS);
+    loadStartNanos = System.nanoTime();
     RequestBuffer buffer = table.newRequestBuffer();
     double meanGapNanos = 1e9 * BATCH_SIZE / (LOOKUP_RATE + WRITE_RATE);
     long endNanos = System.nanoTime() + seconds * 1_000_000_000L;
@@ -179,12 +193,13 @@ class LargeReplicaBenchmark {
     }
     awaitResults();
     System.out.printf(
-        "%s: lookup p50 %.2f, p99 %.2f, p99.9 %.2f ms; write p99 %.2f ms%n",
+        "%s: lookup p50 %.2f, p99 %.2f, p99.9 %.2f ms; write p99 %.2f ms; over 10 ms: %s%n",
         name,
         lookupLatencies.getValueAtPercentile(50) / 1e6,
         lookupLatencies.getValueAtPercentile(99) / 1e6,
         lookupLatencies.getValueAtPercentile(99.9) / 1e6,
-        writeLatencies.getValueAtPercentile(99) / 1e6);
+        writeLatencies.getValueAtPercentile(99) / 1e6,
+        slowCounts);
   }
 
   /** Times calls with uniformly random keys, which are absent from {@link #ROW_COUNT} on. */
