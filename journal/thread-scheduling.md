@@ -97,6 +97,12 @@ On [60 machines](fleet-runs.md), streams and WAL syncs starved on the one unrese
 
 So no fixed layout suits both busy shards and a fleet's idle ones, and a fleet of small machines needs `shards.pinned=false`. A node that unpins itself while its shards are mostly idle was not built.
 
+## A start on one core
+
+Pinning began with the process, so recovery, the control loop and the compiler queued on one core of four while the shards' cores idled. The threads of recovery waited twice as long as they ran.
+They may now use the shards' cores until the node is ready. A node of 4 cores with 300,000 rows, killed and restarted with each build in turn on a busy machine, was ready after 6.0, 5.9, 5.8 and 5.6 s before, and after 4.5, 4.1, 3.3 and 3.4 s now.
+Afterwards all threads have the same cores as before, except the acceptor of connections, which keeps the shards' cores. A node that never becomes ready keeps the layout of its start.
+
 ## The threads of release 0.4.0
 
 Shards share nothing. A bucket's shard follows from its id and the node's shard count, and a peer connects to that shard's loop.

@@ -51,6 +51,46 @@ With 2,000 buckets on three nodes, a load average of 40 to 70 and `history.plan-
 thread waits after each. One log showed a file that outlasted the plan lifetime and was refused. Reading up to 64 buckets ahead kept the lag of the same run
 at 9 to 17 s.
 
+## When a round exceeds the buffer
+
+On [60 machines](fleet-runs.md#second-attempt-on-disk-correct-but-overloaded-at-half-the-rate) with heaps of 1 GiB, history lagged by 361 s, rising by a second per second. A round had 85 MB, and the buffer 33 to 50. Four things added up:
+
+- Each entry that the buffer lacked took a `pread` of its own, one at a time.
+- A full buffer took a few batches whenever a page left it, so each bucket had many gaps. Each gap caused a read of up to 1 MiB, of which only the gap was used.
+- A file took one bucket after another, so the last bucket waited for the whole backlog.
+- A deposed leader went on with its round, and its files conflicted with its successor's.
+
+| Option | Assessment |
+|---|---|
+| A larger buffer, or a shorter interval | Moves the limit, and does nothing for the backlog of an outage or a failover. |
+| Compress partial pages under pressure | Not built. It gains a factor of three at most, and makes small row groups. |
+| Start a round once the buffers are half full | Chosen. The largest tables start first, and only those with at least 1 MiB. It costs more files on a small heap. |
+| Refill the buffer from the WAL | Not built. Live changes and the backlog would compete for it. |
+| Each file reads one window of the WAL for all of a shard's buckets | Chosen. |
+
+A window has the oldest missing changes, up to a 32nd of the heap over all tiering threads, and 4 to 64 MiB per file. Its end is a time, which a binary search finds from the logs' samples, so its entries are neighbors in the WAL.
+Equal fractions of each backlog would be simpler, but drift apart where rates differ. The WAL sorts the reads that one task starts by position, and joins them while the gaps average at most 4 KiB.
+The buffer now refuses a bucket after a gap until its pages are taken, so a file needs one window at most. A shard's only bucket still fills a file from several.
+
+| `TieringCostTest`, simulated; a buffer of 8 s and an interval of 20 s | Before | After |
+|---|---|---|
+| Steady load of 22,500 writes: reads of the WAL; bytes; files | 12,820; 29.8 MB; 9 | 108; 1.7 MB; 30 |
+| A blob outage of 50 s, and 35,000 writes in all: the same, from its end | 24,365; 57 MB; 3 | 2,062; 139 MB; 21 |
+
+A pass also reads the followers' entries, so it takes more bytes than exact reads from the page cache, and fewer from a device.
+
+Three real nodes with `memory.budget=160MiB` shared 4 cores of a busy machine, at 15,000 writes/s on 240 buckets for 190 s, with a blob outage of 50 s. The WAL was dropped from the page cache every 2 s. One run each:
+
+| | Before | After |
+|---|---|---|
+| `pread` calls; their CPU time | 9.3 million; 58 s | 111,000; 5.4 s |
+| Bytes from the device | 8.0 GB | 2.4 GB |
+| Changelog files | 40 | 222 |
+| Reads of the WAL ended | Not within the run | About 45 s after the outage |
+| Failed requests in the last minute | 6%, not traced | None |
+
+Rounds of different tables do not share a pass, so thousands of small tables still read the WAL entry by entry. The fleet's run has not been repeated.
+
 ## Other bursts
 
 These three follow from arithmetic. Their effect on latency was not measured separately.

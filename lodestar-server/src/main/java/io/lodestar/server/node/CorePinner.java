@@ -30,6 +30,7 @@ final class CorePinner {
   private final BiConsumer<Long, List<Integer>> affinitySetter;
   private final Map<Long, List<Integer>> coresByThreadId = new HashMap<>();
   private volatile boolean isPinned;
+  private boolean isStarting = true;
 
   /**
    * @param threadLister returns the ids of the threads whose names have a prefix
@@ -45,7 +46,7 @@ final class CorePinner {
       for (String namePrefix : List.of("Shenandoah", "C1 Compiler", "C2 Compiler")) {
         threadLister.apply(namePrefix).forEach(id -> coresByThreadId.put(id, cores.otherCores()));
       }
-      setPinned(true);
+      isPinned = true;
       LOG.info(
           "Shards run on the cores {}, and network threads on {}",
           cores.shardCores(),
@@ -55,6 +56,17 @@ final class CorePinner {
 
   boolean isPinned() {
     return isPinned;
+  }
+
+  /**
+   * Until this call, all threads may use all cores. Recovery and the compiler would otherwise queue
+   * on the few other cores, beside idle ones.
+   */
+  synchronized void endStartup() {
+    isStarting = false;
+    if (isPinned) {
+      setPinned(true);
+    }
   }
 
   /** A new thread would otherwise keep the cores of the one that has started it. */
@@ -89,7 +101,7 @@ final class CorePinner {
   private void setAffinity(long threadId) {
     affinitySetter.accept(
         threadId,
-        isPinned
+        isPinned && !isStarting
             ? coresByThreadId.getOrDefault(threadId, cores.listSharedCores())
             : cores.listAllCores());
   }

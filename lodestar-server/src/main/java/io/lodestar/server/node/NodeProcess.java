@@ -43,6 +43,7 @@ final class NodeProcess implements NodeListener {
 
   private final ServerConfig config;
   private final Consumer<StartupPhase> phaseConsumer;
+  private final CorePinner pinner;
   private final NettyEnvironment environment;
   private final @Nullable HttpEndpoint http;
   private final @Nullable Monitor monitor;
@@ -55,7 +56,7 @@ final class NodeProcess implements NodeListener {
     this.config = config;
     this.phaseConsumer = phaseConsumer;
     CoreAssignment cores = CoreAssignment.choose(config);
-    var pinner = new CorePinner(cores, ThreadClass::listThreadIds, CpuAffinity::pinThread);
+    pinner = new CorePinner(cores, ThreadClass::listThreadIds, CpuAffinity::pinThread);
     TransportConfig transport = TransportSettings.load(config);
     environment = NettyEnvironment.forServer(transport);
     environment.fixInheritedPriority();
@@ -122,6 +123,9 @@ final class NodeProcess implements NodeListener {
 
   @Override
   public void onPhaseReached(StartupPhase phase) {
+    if (phase == StartupPhase.READY) {
+      pinner.endStartup();
+    }
     if (!stopping) {
       phaseConsumer.accept(phase);
     }
