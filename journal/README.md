@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The key index on disk](index.md)
 - [The slowest lookups of an index on disk](index-latency.md)
+- [How many reads of writes are in flight](read-depth.md)
 - [The index's cost when all rows fit in memory](index-resident-buckets.md)
 - [Copying and repairing indexes](index-transfer.md)
 - [Scans that skip tombstones](tombstones.md)

@@ -28,7 +28,7 @@ The reads on threads, which serve an index in the page cache, keep their 32. A s
 | Device | Reads/s at a depth of 32 | With the rule | Mean depth |
 |---|---|---|---|
 | 4 ms, up to 200,000 reads/s | 16,000 | 120,000 | 241 |
-| The same; the latency varies by a factor of two either way | 17,500 | 79,000 | 144 |
+| The same; the latency varies by a factor of two either way | 17,300 | 79,000 | 144 |
 | 4 ms, up to 40,000 reads/s | 16,000 | 38,400, at 5.2 ms | 100 |
 | 0.1 ms, up to 100,000 reads/s | 100,000 | 100,000 | 33 |
 | The same, with that noise | 109,000 | 109,000 | 38 |

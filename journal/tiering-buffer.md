@@ -86,7 +86,7 @@ Three real nodes with `memory.budget=160MiB` shared 4 cores of a busy machine, a
 | `pread` calls; their CPU time | 9.3 million; 58 s | 111,000; 5.4 s |
 | Bytes from the device | 8.0 GB | 2.4 GB |
 | Changelog files | 40 | 222 |
-| Reads of the WAL ended | Not within the run | About 45 s after the outage |
+| Reads of the WAL ended | Not within the run | About 40 s after the outage |
 | Failed requests in the last minute | 6%, not traced | None |
 
 Rounds of different tables do not share a pass, so thousands of small tables still read the WAL entry by entry. The fleet's run has not been repeated.
