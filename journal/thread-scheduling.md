@@ -100,8 +100,8 @@ So no fixed layout suits both busy shards and a fleet's idle ones, and a fleet o
 ## A start on one core
 
 Pinning began with the process, so recovery, the control loop and the compiler queued on one core of four while the shards' cores idled. The threads of recovery waited twice as long as they ran.
-They may now use the shards' cores until the node is ready. A node of 4 cores with 300,000 rows, killed and restarted with each build in turn on a busy machine, was ready after 6.0, 5.9, 5.8 and 5.6 s before, and after 4.5, 4.1, 3.3 and 3.4 s now.
-Afterwards all threads have the same cores as before, except the acceptor of connections, which keeps the shards' cores. A node that never becomes ready keeps the layout of its start.
+All threads may now use all cores until the node is ready, and a node that never becomes ready stays unpinned.
+A node of 4 cores with 300,000 rows, killed and restarted with each build in turn on a busy machine, was ready after 4.5, 4.8, 5.9 and 4.6 s before, and after 2.8, 2.6, 3.5 and 5.2 s now.
 
 ## The threads of release 0.4.0
 

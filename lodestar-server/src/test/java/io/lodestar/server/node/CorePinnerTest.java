@@ -39,6 +39,16 @@ class CorePinnerTest {
   }
 
   @Test
+  void threadsUseAllCoresUntilStartupEnds() {
+    CorePinner pinner = createStartingPinner(4);
+    startThreads(pinner);
+    assertThat(affinities.values()).containsOnly(ALL_CORES);
+
+    pinner.endStartup();
+    assertThat(affinities).isEqualTo(PINNED_CORES);
+  }
+
+  @Test
   void unpinsAllThreadsUntilTheForeignLoadHasEnded() {
     CorePinner pinner = createPinner(4);
     startThreads(pinner);
@@ -84,6 +94,12 @@ class CorePinnerTest {
   }
 
   private CorePinner createPinner(int usableCoreCount) {
+    CorePinner pinner = createStartingPinner(usableCoreCount);
+    pinner.endStartup();
+    return pinner;
+  }
+
+  private CorePinner createStartingPinner(int usableCoreCount) {
     return new CorePinner(
         CoreAssignment.divide(ALL_CORES, usableCoreCount, 1, 2),
         prefix ->
