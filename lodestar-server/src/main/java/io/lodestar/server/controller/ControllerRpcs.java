@@ -73,7 +73,7 @@ public final class ControllerRpcs {
       Configuration configuration = replica.getCommittedConfiguration();
       return new LeaderReport(
           replica.getGroupId(),
-          replica.getTerm(),
+          replica.getServingTerm(),
           configuration.voters(),
           replica.listServableVoters(),
           configuration.learners().isEmpty() ? configuration.placementVersion() : -1,

@@ -2,6 +2,8 @@ package io.lodestar.server.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
@@ -12,6 +14,7 @@ import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.placement.BucketLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,13 @@ public final class NodeTracker {
   private final long creationNanos;
   private final SortedMap<Integer, Session> sessions = new TreeMap<>();
   private final Long2ObjectOpenHashMap<ReportedLeader> leaders = new Long2ObjectOpenHashMap<>();
+
+  /**
+   * By group and node, the claims that lost to the entry in {@link #leaders} and are not withdrawn.
+   * A node reports a claim only once, so the tracker must not discard it.
+   */
+  private final Table<Long, Integer, ReportedLeader> supersededClaims = HashBasedTable.create();
+
   private final LoadTracker loads = new LoadTracker();
   private final Set<Integer> fencingTableIds = new HashSet<>();
   private final Map<Integer, Long> tableDiscoveryNanos = new HashMap<>();
@@ -63,12 +74,12 @@ public final class NodeTracker {
   }
 
   void updateMetadata(ClusterMetadata metadata) {
-    leaders
-        .values()
-        .removeIf(
-            leader ->
-                metadata.isTableRemoved(GroupIds.getTableId(leader.report().groupId()))
-                    || metadata.hasNodeLeft(leader.nodeId()));
+    Predicate<ReportedLeader> isObsolete =
+        leader ->
+            metadata.isTableRemoved(GroupIds.getTableId(leader.report().groupId()))
+                || metadata.hasNodeLeft(leader.nodeId());
+    leaders.values().removeIf(isObsolete);
+    supersededClaims.values().removeIf(isObsolete);
     fencingTableIds.removeIf(metadata::isTableRemoved);
     tableDiscoveryNanos.keySet().removeIf(metadata::isTableRemoved);
     long nowNanos = loop.getNanoTime();
@@ -158,10 +169,22 @@ public final class NodeTracker {
 
   /** Returns the live node that reports leading a bucket, or {@link NodeInfo#NO_NODE}. */
   int getLeader(long groupId) {
-    ReportedLeader leader = leaders.get(groupId);
+    ReportedLeader leader = findLeader(groupId);
     return leader != null && isLive(leader.nodeId()) && !hasExpired(leader)
         ? leader.nodeId()
         : NodeInfo.NO_NODE;
+  }
+
+  /** A withdrawn claim yields to any other of a live node, in whatever order they arrived. */
+  private @Nullable ReportedLeader findLeader(long groupId) {
+    ReportedLeader leader = leaders.get(groupId);
+    if (leader != null && leader.endNanos().isEmpty()) {
+      return leader;
+    }
+    return supersededClaims.row(groupId).values().stream()
+        .filter(claim -> isLive(claim.nodeId()))
+        .max(Comparator.comparingLong(claim -> claim.report().term()))
+        .orElse(leader);
   }
 
   /** A former leader has a grace period if it can have a successor, which reports separately. */
@@ -181,7 +204,7 @@ public final class NodeTracker {
   }
 
   @Nullable LeaderReport findLeaderReport(long groupId) {
-    ReportedLeader leader = leaders.get(groupId);
+    ReportedLeader leader = findLeader(groupId);
     return leader == null ? null : leader.report();
   }
 
@@ -224,6 +247,7 @@ public final class NodeTracker {
     lastArrivalNanos = session.arrivalNanos;
     for (long groupId : former) {
       session.ledGroups.remove(groupId);
+      supersededClaims.remove(groupId, nodeId);
       ReportedLeader known = leaders.get(groupId);
       if (known != null && known.nodeId() == nodeId) {
         leaders.put(
@@ -236,15 +260,24 @@ public final class NodeTracker {
       if (leader.dropPhase() != ControllerRpcs.DropPhase.NONE) {
         fencingTableIds.add(GroupIds.getTableId(leader.groupId()));
       }
-      ReportedLeader known = leaders.get(leader.groupId());
-      // A survivor may lead in a lower term than a lost node did.
-      if (known == null
-          || known.endNanos().isPresent()
-          || report.lostNodeIds().contains(known.nodeId())
-          || known.report().term() <= leader.term()) {
-        leaders.put(leader.groupId(), new ReportedLeader(nodeId, leader, OptionalLong.empty()));
-        loads.recordLoad(leader.groupId(), leader.load(), session.arrivalNanos);
-      }
+      recordClaim(new ReportedLeader(nodeId, leader, OptionalLong.empty()), session);
     }
+  }
+
+  private void recordClaim(ReportedLeader claim, Session session) {
+    long groupId = claim.report().groupId();
+    ReportedLeader known = leaders.get(groupId);
+    if (known != null && known.endNanos().isEmpty() && known.nodeId() != claim.nodeId()) {
+      // A survivor may lead in a lower term than a lost node did.
+      if (known.report().term() > claim.report().term()
+          && !session.report.lostNodeIds().contains(known.nodeId())) {
+        supersededClaims.put(groupId, claim.nodeId(), claim);
+        return;
+      }
+      supersededClaims.put(groupId, known.nodeId(), known);
+    }
+    supersededClaims.remove(groupId, claim.nodeId());
+    leaders.put(groupId, claim);
+    loads.recordLoad(groupId, claim.report().load(), session.arrivalNanos);
   }
 }

@@ -269,6 +269,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public long getServingTerm() {
+    return servingTerm;
+  }
+
+  @Override
   public long propose(byte[] payload) {
     checkState(isLeader(), "node %s does not lead groupId=%s", host.getNodeId(), getGroupId());
     checkArgument(

@@ -53,6 +53,12 @@ public interface Replica {
 
   long getTerm();
 
+  /**
+   * Returns the term of which {@link #isLeader} holds, or 0. Until the shard's next cycle, {@link
+   * #getTerm} of a deposed leader is already its successor's.
+   */
+  long getServingTerm();
+
   /** Appends {@code payload} and returns its index. Requires {@link #isLeader}. */
   long propose(byte[] payload);
 

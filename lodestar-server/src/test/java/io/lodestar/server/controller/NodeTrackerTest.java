@@ -15,6 +15,8 @@ import io.lodestar.server.placement.BucketLoad;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of two nodes that report leading a bucket counts as its leader. */
 class NodeTrackerTest {
@@ -33,6 +35,33 @@ class NodeTrackerTest {
     reportLeadership(2, 2, List.of());
 
     assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 5, 6})
+  void remainingClaimCountsAfterOtherNodeWithdrawsItsOwn(long term) {
+    reportLeadership(2, term, List.of());
+    reportNode(2, /* diskUnproven= */ false, List.of());
+
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(1);
+  }
+
+  @Test
+  void ignoredClaimCountsAfterHigherTermIsWithdrawn() {
+    reportLeadership(2, 2, List.of());
+    reportNode(1, /* diskUnproven= */ false, List.of());
+
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(2);
+    assertThat(tracker.findLeaderReport(GROUP_ID).term()).isEqualTo(2);
+  }
+
+  @Test
+  void withdrawnClaimDoesNotReturn() {
+    reportLeadership(2, 6, List.of());
+    reportNode(1, /* diskUnproven= */ false, List.of());
+    reportNode(2, /* diskUnproven= */ true, List.of());
+
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(NodeInfo.NO_NODE);
   }
 
   @Test
