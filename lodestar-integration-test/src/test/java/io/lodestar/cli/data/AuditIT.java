@@ -80,6 +80,7 @@ final class AuditIT {
             directory,
             ProcessCluster.createTestSpec(3)
                 .withSetting("wal.retained-size", "0")
+                .withSetting("index.peer-copy-rows", "2000000000")
                 .withSetting("audit.interval", "500ms"));
     client = Lodestar.connectToCluster(cluster.getServers());
   }

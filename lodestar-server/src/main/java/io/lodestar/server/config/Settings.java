@@ -368,8 +368,8 @@ public final class Settings {
       define(
           "index.peer-copy-rows",
           ofInteger(0, Integer.MAX_VALUE),
-          "100000",
-          "An index with at least this many rows to load is copied from peers instead of history.");
+          "1000",
+          "An index that lacks at least this many changes is copied from peers instead of history.");
 
   // Audit
 

@@ -190,16 +190,23 @@ final class Rebuild {
       return loadFromHistory();
     }
     int minPeerRowCount = context.node().config().get(Settings.PEER_COPY_ROWS);
+    // An empty index needs no plan, whose requests would delay commits. See
+    // journal/large-clusters.md.
+    if (!hasRows && changelog.getHotStartOffset() >= minPeerRowCount) {
+      return copyFromPeersOrHistory(Long.MAX_VALUE);
+    }
     return loadFromHistoryIfBelow(minPeerRowCount)
         .thenCompose(
             plan ->
                 plan.rowCount() < minPeerRowCount
                     ? completedFuture(Empty.INSTANCE)
-                    : copyFromPeersOrHistory(plan));
+                    : copyFromPeersOrHistory(
+                        plan.replacesRows()
+                            ? Long.MAX_VALUE
+                            : plan.rowCount() * HISTORY_COST_FACTOR));
   }
 
-  private CompletableFuture<Empty> copyFromPeersOrHistory(HistoryCopy.Plan plan) {
-    long maxRowCount = plan.replacesRows() ? Long.MAX_VALUE : plan.rowCount() * HISTORY_COST_FACTOR;
+  private CompletableFuture<Empty> copyFromPeersOrHistory(long maxRowCount) {
     return copyFromPeers(maxRowCount, /* mayOverflow= */ true)
         .exceptionallyCompose(
             failure -> hasStagedRanges() ? failedFuture(failure) : loadFromHistory());

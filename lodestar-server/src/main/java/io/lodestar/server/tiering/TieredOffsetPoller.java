@@ -44,12 +44,20 @@ final class TieredOffsetPoller {
 
   private static final int MAX_READ_BURST_COUNT = 64;
 
+  /**
+   * Of one table, by all nodes together. A read requests the name of the next marker, and a
+   * distributed MinIO starves its upload while such requests overlap. See
+   * journal/large-clusters.md.
+   */
+  private static final int MAX_CLUSTER_READS_PER_TICK = 10;
+
   private final class PolledTable {
     final TableInfo info;
     final long intervalNanos;
     final Backoff readBackoff;
     long requestedAtNanos;
     long readAtNanos;
+    long nextReadNanos;
     @Nullable Long unansweredSinceNanos;
     boolean isReading;
 
@@ -68,6 +76,7 @@ final class TieredOffsetPoller {
               tickNanos);
       requestedAtNanos = context.loop().getNanoTime() - intervalNanos;
       readAtNanos = requestedAtNanos;
+      nextReadNanos = requestedAtNanos;
     }
   }
 
@@ -168,6 +177,7 @@ final class TieredOffsetPoller {
               (failure == null ? overdueQueries : queries)
                   .stream()
                       .filter(query -> !query.table().readBackoff.isWaiting())
+                      .filter(query -> nowNanos - query.table().nextReadNanos >= 0)
                       .sorted(
                           Comparator.comparingLong(query -> query.table().readAtNanos - nowNanos))
                       .forEach(query -> tryReadMarker(query, () -> {}));
@@ -211,6 +221,9 @@ final class TieredOffsetPoller {
     readCount++;
     table.isReading = true;
     table.readAtNanos = context.loop().getNanoTime();
+    int nodeCount = history.getNode().metadata().get().nodes().size();
+    table.nextReadNanos =
+        table.readAtNanos + history.getTickNanos() * nodeCount / MAX_CLUSTER_READS_PER_TICK;
     history
         .readBlobStore(
             () ->
