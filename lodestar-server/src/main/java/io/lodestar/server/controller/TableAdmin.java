@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import io.lodestar.core.history.ErasureOption;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multiset;
@@ -309,6 +310,7 @@ final class TableAdmin {
         editor -> {
           TableInfo table = update.apply(selector.apply(editor));
           MinClientVersionOption.checkChange(editor.getBase(), table);
+ErasureOption.checkRatio(table);
           editor.updateTable(table);
           return table;
         });
@@ -347,6 +349,7 @@ final class TableAdmin {
     checkName(metadata, table);
     checkLimits(metadata, table);
     MinClientVersionOption.checkChange(metadata, table);
+ErasureOption.checkRatio(table);
     List<NodeInfo> nodes =
         metadata.getMembers().stream()
             .filter(

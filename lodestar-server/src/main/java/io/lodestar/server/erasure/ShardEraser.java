@@ -1,5 +1,12 @@
 package io.lodestar.server.erasure;
 
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import io.lodestar.storage.wal.GroupLog;
+import java.util.stream.LongStream;
+import java.util.Set;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.ClusterMetadata;
@@ -115,14 +122,25 @@ public final class ShardEraser implements ChangelogListener {
     }
     updateTables();
     long nowMicros = getNowMicros();
+Supplier<Set<Integer>> unopenedTableIds = Suppliers.memoize(this::findTablesOfUnopenedReplicas);
     for (int tableId : List.copyOf(tables.keySet())) {
       TableEraser table = requireNonNull(tables.get(tableId));
-      table.poll(nowMicros);
+      table.poll(nowMicros, () -> unopenedTableIds.get().contains(tableId));
       if (table.isFinished()) {
         removeTable(tableId);
       }
     }
     ledger.writeChanges();
+  }
+
+  /** A node keeps a former replica until it is sure that its metadata is current. */
+  private Set<Integer> findTablesOfUnopenedReplicas() {
+    LongStream logGroupIds =
+        getShard().getWal().listGroups().stream().filter(log -> log.getLastIndex() > 0).mapToLong(GroupLog::getGroupId);
+    return LongStream.concat(logGroupIds, Arrays.stream(getShard().getIndex().getGroupIds()))
+        .filter(groupId -> getShard().findBucket(groupId) == null)
+        .mapToObj(GroupIds::getTableId)
+        .collect(Collectors.toSet());
   }
 
   private void updateTables() {

@@ -1,5 +1,6 @@
 package io.lodestar.server.erasure;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -107,7 +108,8 @@ final class TableEraser {
     return isRemoved && positions != null && positions.isEmpty();
   }
 
-  void poll(long nowMicros) {
+  /** {@code hasUnopenedReplica} tells whether the files have a replica that is no open bucket. */
+void poll(long nowMicros, BooleanSupplier hasUnopenedReplica) {
     long erasureMicros = getRecord().erasureMicros();
     if (sweep != null) {
       ErasureRecord result = sweep.poll(nowMicros, erasureMicros);
@@ -127,7 +129,7 @@ final class TableEraser {
       checkRecord(nowMicros);
       long dueMicros = findDueMicros(getRecord());
       // A replica that is not ready is awaited at each poll.
-      if (dueMicros > nowMicros || tryStartSweep(dueMicros)) {
+      if (dueMicros > nowMicros || (!hasUnopenedReplica.getAsBoolean() && tryStartSweep(dueMicros))) {
         lastCheckNumber = checkNumber;
       }
     }
@@ -235,7 +237,7 @@ final class TableEraser {
   }
 
   private boolean tryStartSweep(long dueMicros) {
-    if (hasUnopenedReplica() || !buckets.values().stream().allMatch(this::isReady)) {
+    if (!buckets.values().stream().allMatch(this::isReady)) {
       return false;
     }
     // A change that is only in the metadata can be forgotten, and its cells must then remain.
@@ -253,18 +255,6 @@ final class TableEraser {
     return bucket.getReadyIndex() != null
         && !bucket.isAwaitingEpoch()
         && bucket.getLoggedSchemaVersion() >= dropVersion;
-  }
-
-  /** A node keeps a former replica until it is sure that its metadata is current. */
-  private boolean hasUnopenedReplica() {
-    LongStream logGroupIds =
-        shard.getWal().listGroups().stream()
-            .filter(log -> log.getLastIndex() > 0)
-            .mapToLong(GroupLog::getGroupId);
-    return LongStream.concat(logGroupIds, Arrays.stream(shard.getIndex().getGroupIds()))
-        .anyMatch(
-            groupId ->
-                GroupIds.getTableId(groupId) == tableId && shard.findBucket(groupId) == null);
   }
 
   private ErasureRecord getRecord() {

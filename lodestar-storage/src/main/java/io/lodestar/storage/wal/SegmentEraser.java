@@ -87,7 +87,7 @@ final class SegmentEraser {
     if (!finished.isEmpty()) {
       // The collector has waited for the deletions, and each has synced the directory.
       finished.forEach(erasure -> erasure.isDone = true);
-      erasures.removeAll(finished);
+      erasures.removeIf(Erasure::isDone);
       loop.execute(continuation);
     } else if (!started.isEmpty()) {
       // A flush whose new segment has failed returns its spare file, and takes it again.

@@ -1,5 +1,7 @@
 package io.lodestar.storage.index.runs;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
@@ -49,7 +51,7 @@ final class RunEraser {
   private final RunDirectory directory;
   private final RunCatalog catalog;
   private final TableCompressors compressors;
-  private final Queue<Erasure> erasures = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Erasure> erasuresByTableId = new ConcurrentSkipListMap<>();
 
   RunEraser(RunDirectory directory, RunCatalog catalog, TableCompressors compressors) {
     this.directory = directory;
@@ -60,8 +62,7 @@ final class RunEraser {
   /** Replaces an unfinished erasure of the table, which then never ends. Thread-safe. */
   Erasure startErasure(int tableId, @Nullable ValueFilter filter) {
     var erasure = new Erasure(tableId, compressors.replaceCompressor(tableId, filter));
-    erasures.removeIf(other -> other.tableId == tableId);
-    erasures.add(erasure);
+    erasuresByTableId.put(tableId, erasure);
     return erasure;
   }
 
@@ -71,13 +72,13 @@ final class RunEraser {
    * @param minJobErasureNumber every merge in progress was planned after this erasure had started
    */
   void requestMerges(long minJobErasureNumber) {
-    if (erasures.isEmpty()) {
+    if (erasuresByTableId.isEmpty()) {
       return;
     }
     ListMultimap<Integer, RunPartition> partitionsByTable =
         Multimaps.index(catalog.getPartitions(), each -> GroupIds.getTableId(each.getGroupId()));
     long endFileId = UNKNOWN_FILE_ID;
-    for (Erasure erasure : erasures) {
+    for (Erasure erasure : erasuresByTableId.values()) {
       // An earlier job may yet write the rows of a partition that has been dropped.
       if (erasure.endFileId == UNKNOWN_FILE_ID
           && !requestFullMerges(erasure, partitionsByTable.get(erasure.tableId))
@@ -145,7 +146,7 @@ final class RunEraser {
 
   private void finishErasures(long firstRemainingFileId) {
     List<Erasure> finished =
-        erasures.stream()
+        erasuresByTableId.values().stream()
             .filter(
                 each -> each.endFileId != UNKNOWN_FILE_ID && each.endFileId <= firstRemainingFileId)
             .toList();
@@ -153,7 +154,7 @@ final class RunEraser {
       if (!finished.isEmpty()) {
         directory.syncDeletions();
         finished.forEach(erasure -> erasure.isDone = true);
-        erasures.removeAll(finished);
+        finished.forEach(erasure -> erasuresByTableId.remove(erasure.tableId, erasure));
       }
     } catch (IOException e) {
       LOG.warn("Cannot delete erased index files; retrying: {}", e.toString());

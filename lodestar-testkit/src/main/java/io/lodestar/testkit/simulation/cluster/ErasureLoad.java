@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import io.lodestar.core.history.RetentionOption;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -73,7 +74,10 @@ public final class ErasureLoad {
     }
   }
 
-  private final SimulatedCluster cluster;
+  /** {@code startMicros} is the true time at which it was submitted. */
+private record AppliedWrite(int bucket, long offset, long startMicros) {}
+
+private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final SplittableRandom random;
   private final ValueSearcher searcher;
@@ -92,7 +96,8 @@ public final class ErasureLoad {
   private final List<Long> removalMicros = new ArrayList<>();
 
   private final BitSet phones = new BitSet();
-  private int employer;
+  private final List<AppliedWrite> appliedWrites = new ArrayList<>();
+private int employer;
   private int insertCount;
   private int pendingCount;
   private boolean isWriting;
@@ -179,7 +184,18 @@ public final class ErasureLoad {
                         }));
   }
 
-  /** Fetches the status, and fails if a file contradicts it. */
+  /** Fails if a change has expired before its retention has passed in true time. */
+public void checkNothingExpiredEarly() {
+  long[] earliestOffsets = new BlobChecker(cluster, getTable()).getHead().earliestOffsets();
+  long cutoffMicros = simulation.getTrueTimeMicros() - RetentionOption.getMicros(getTable());
+  for (AppliedWrite write : appliedWrites) {
+    if (write.offset() < earliestOffsets[write.bucket()] && write.startMicros() > cutoffMicros) {
+      throw new PromiseViolation("retention: %s has expired %s ms early", write, (write.startMicros() - cutoffMicros) / 1000);
+    }
+  }
+}
+
+/** Fetches the status, and fails if a file contradicts it. */
   @CanIgnoreReturnValue
   public ErasureStatus checkStatus() {
     return requireNonNull(await(submitStatusCheck()), "the status is unavailable");
@@ -371,9 +387,9 @@ public final class ErasureLoad {
     if (after != null) {
       after.streamValueIds().forEach(this::addReference);
     }
-    writeUntilAnswered(write)
-        .thenRun(
-            () -> {
+    long startMicros = simulation.getTrueTimeMicros();
+writeUntilAnswered(write).thenAccept(result -> {
+ if (result instanceof WriteResult.Applied applied) { appliedWrites.add(new AppliedWrite(applied.bucket(), applied.offset(), startMicros)); }
               pendingCount--;
               if (before != null) {
                 before.streamValueIds().forEach(this::removeReference);

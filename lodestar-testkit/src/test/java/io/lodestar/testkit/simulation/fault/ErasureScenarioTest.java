@@ -45,7 +45,8 @@ class ErasureScenarioTest {
 
     for (int second = 0; second < retentionSeconds + 60; second += 5) {
       simulation.runFor(Duration.ofSeconds(5));
-      if (second >= retentionSeconds) {
+      load.checkNothingExpiredEarly();
+if (second >= retentionSeconds) {
         checkDeadline();
         assertThat(load.checkStatus()).matches(ErasureStatus::meetsDeadline);
       }
@@ -173,7 +174,25 @@ class ErasureScenarioTest {
   }
 
   @Test
-  void idleTableIsNotRewritten() {
+void clocksThatJumpAheadExpireNothingEarly() {
+  startCluster(3, 100);
+  load.insertRows(60);
+  load.deleteOldestRows();
+  simulation.runFor(ERASURE_TIME);
+
+  cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ofDays(30)));
+  for (int second = 20; second < 120; second += 5) {
+    simulation.runFor(Duration.ofSeconds(5));
+    load.checkNothingExpiredEarly();
+  }
+
+  simulation.runFor(Duration.ofSeconds(1));
+  checkDeadline();
+  load.checkRows();
+}
+
+@Test
+void idleTableIsNotRewritten() {
     startCluster(3, 2);
     load.insertRows(60);
     load.deleteOldestRows();
@@ -190,7 +209,7 @@ class ErasureScenarioTest {
   }
 
   @Test
-  void erasureTimeBelowTenPlanLifetimesIsRefused() {
+  void tooShortErasureTimeIsRefused() {
     startCluster(3, 2);
 
     assertThatThrownBy(
@@ -201,6 +220,8 @@ class ErasureScenarioTest {
                             ErasureLoad.TABLE_NAME, Map.of("erasure-time", "19s"))))
         .hasMessageContaining(
             "'erasure-time' is '19s'; expected at least 10 times history.plan-lifetime, which is 2s");
+assertThatThrownBy(() -> await(startAdmin().setTableOptionsAsync(ErasureLoad.TABLE_NAME, Map.of("retention", "6h"))))
+  .hasMessageContaining("'erasure-time' is '20s'; expected at least 1/1000 of the retention '6h'");
   }
 
   private static List<Path> listRunFiles(SimulatedNode node) {
