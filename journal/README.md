@@ -68,7 +68,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Idempotency keys that state their time](timed-idempotency-keys.md)
 - [Returning the row of a write](returning.md)
 - [Row expiry](row-expiry.md)
-- [Erasure: a design that is not built](erasure.md)
+- [Erasure](erasure.md)
 - [How a stored row identifies its schema](schema-versions.md)
 - [Transactions in the client, over HTTP and in the checks](transaction-interfaces.md)
 - [Two-phase commit between buckets, and cuts](transactions.md)

@@ -1,55 +1,75 @@
-# Erasure: a design that is not built
+# Erasure
 
 ## Problem
 
-A value that was deleted or overwritten, and has left the table's retention, should leave every disk within a stated time, one day by default. So should a dropped column, once its drop has left the retention.
-`table erasure-status NAME` should print the time before which that is true, and what holds it back.
+A value that was deleted or overwritten, and has left the table's retention R, should leave every file within an erasure time D. So should a dropped column.
+Nothing bounded that. The first test planted random values, deleted them, and waited for R + D. It found them in an index run with R = 2 s, and in a changelog file with R = 200 s.
 
-Today nothing bounds that time. This list comes from the formats and the maintenance rules; no test has searched the files yet.
-
-| Copy | Why it can stay for good |
+| Copy | Why it stayed |
 |---|---|
-| The hot log | It is cut only above `wal.retained-size`, which an idle shard never reaches. |
-| WAL segments | A segment is shared by all tables of a shard, and a recycled one keeps its old bytes. |
-| Index runs | Merges follow sizes, so the oldest run of a large or idle bucket keeps replaced rows. |
-| Symbol tables of the WAL and the index | They hold fragments of up to 8 bytes, which outlive their rows. |
-| Results of idempotency keys, and prepared transactions | A rejection's message can quote a value, and a prepare holds its operations. Both are in the bucket's state. |
-| Changelog files and bases | The earliest offset moves only to a base, and not past the newest published cut. Segments expire whole, and collection takes up to 2.5 plan lifetimes. |
-| Dropped columns | Updates, merges and bases carry their cells forward. |
-| Others | A node that is down, a former replica, `NAME.unreadable-N` directories, a restored or dropped table, and the noncurrent versions of an S3 bucket |
-
-A change holds its before-image. So a value is erasable only once the change that *replaced* it is below the earliest offset.
+| The hot log | It was cut only above `wal.retained-size`. |
+| WAL segments | All tables of a shard share them, and a recycled file keeps its old bytes, also once it is a segment again. |
+| Index runs | Merges follow sizes. Small runs share a file, which stays while any of them is live. |
+| Symbol tables | They hold fragments of up to 8 bytes. Those of the WAL spread to every node, and those of the index travel with a copy. |
+| Changelog files and bases | The earliest offset moves only to a base. Bases are R/4 apart, and segments expire whole. |
+| Dropped columns | Updates, merges and bases carried their cells forward. |
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| Encrypt each row with a key of its own, and delete the key | Outside engines could not read Parquet, and the keys need erasure themselves. |
-| Find and overwrite the value in each file | Needs an index from values to files, and breaks checksums and immutability. |
-| Rewrite every file that is older than a watermark | Proposed. It reuses cuts, merges and collection, and the proof is one offset per copy. |
+| A key for each row, which is deleted | Outside engines could not read Parquet, and the keys need erasure themselves. |
+| Find and overwrite the value in each file | It needs an index from values to files, and breaks checksums and immutability. |
+| Rewrite whatever is older than a watermark | Chosen. It reuses cuts, merges and collection, and the proof is one position for each replica. |
 
-## Proposal
+## The shard
 
-Each holder of a bucket reports an *erased offset* E: it has no value that a change below E replaced. Its target is the bucket's earliest offset. Only tables with a retention have one, so others pay nothing.
+A *sweep* notes the end of each of a table's replicas on the shard. It then merges all their runs, cuts their logs, and deletes every WAL segment that existed by then.
+The next one is due R + D/4 after the first later change. So an idle table costs nothing, and one with R = 90 days is rewritten every 90 days.
 
-1. **History.** E is the earliest offset of the oldest head whose files a finished collection has kept, bounded by `RangeIndex.findFirstStoredOffset`. A bucket with changes needs a base, and a segment must end, at least every quarter of the erasure time.
-   With a long retention that is far more often than today's quarter of the retention, so rewrite only the segment that straddles the earliest offset.
-2. **Index.** Record in each run the end offset of the oldest flush that it contains. Once E lags by a quarter of the erasure time, flush, merge all runs of the bucket, and rewrite the shared files that held them.
-   That merge must train new symbols, and the old table must go from all of the shard's runs. The cost is the table's size once a day or more, which is why personal columns belong in a small table.
-3. **WAL.** `LogRetention` also cuts a bucket up to its earliest offset, whatever the WAL's size. The WAL then starts a segment, copies the live records of the segments up to the last one that held a cut entry, and deletes those instead of recycling them.
-   Without care this copies other tables' whole hot log, so cut their tiered part too. Retrain the symbols.
-4. **Dropped columns.** Bases, compactions and merges set their cells to null, since no reader or audit depends on them. The evaluator must stop carrying them forward first. The drop's offset is then treated like a replacing change.
-5. **Status.** A node reports each replica's E, and that it has deleted the replicas that moved away. The controller takes the minimum over history and *all* members, converts it to a time by the bases' timestamps, and names the holder of the minimum.
-   A node that is down, a restored copy, a lost node and a versioned bucket are reported, not waited for in silence.
+- **The watermark is a record in the WAL,** not a field in each run, as the first design had it. The record is ordered with the entries, and a restored disk brings its own. The index's format did not change.
+- **Anything that can bring older data makes the record unknown:** a new or removed replica, an epoch, any recovery of the index, which waits until that is durable. A sweep follows after D/8, so that one serves many moves.
+  Every shard starts with an unknown record, because a table can get its retention after its replicas have moved.
+- **A sweep takes all of the table's buckets on the shard,** since they share the index's symbols. A merge of only some old runs must not train the new ones.
+- **A restart forgets whose dead run a shared file holds,** so a sweep vacates every older file that has one.
+- **Forcing is late:** the cut at D/8 and the WAL's copy at 3D/8 after the due time. A busy shard has done both by itself by then. The first design also cut the logs of other tables; copying them instead leaves their readers alone.
+- **WAL symbols.** I first kept tables with a retention out of the sample. That would have ended compression for a user whose main table has one, and [compression](wal-compression.md) saves a third of the device's bytes.
+  Such a shard now trains symbols that it sends to no peer. Its followers receive plain entries and compress them again. I have not measured that cost.
 
-Build 1 and 3 first: they are small, and the test below shows them at once. The status must come last, because it is a proof.
+## History
 
-## Test
+The first design wrote a base every D/4. With R = 90 days, that would keep 360 copies of the table. Instead a base is written *in the past*, at the end of the segments that have left the retention, and the ordinary expiry then verifies it and moves there.
+Each segment records a cluster age, so a wall clock still cannot expire anything early. A segment spans at most D/2, and a collection gets D/4, hence the least D of ten plan lifetimes.
 
-Plant random 32-byte strings, delete them, and advance the simulator past the retention and the erasure time. Search every `MemoryDisk` and `MemoryFileIO` object, raw and decoded, also for fragments of 8 bytes.
-The search must find the live strings, or it proves nothing. Repeat it with a moved replica, a node that is down, a peer copy from an unmerged index, a repaired changelog file and a restore.
+Each commit lists all segments, about 2R/D to 4R/D of them by that rule. With D = 1 day and R = 7 years that is 5,000 or more, so the default D grows beyond R = 90 days.
+Trimming the oldest segment instead would keep the layout, but needs an age for each offset within it, and I found no compact way to store those.
 
-## Open questions
+## Dropped columns
 
-- Unlinking a file does not clear the device's blocks. The promise should name files, and recommend disk encryption.
-- A [TTL](row-expiry.md)'s deletes are ordinary changes, so a personal row with both options leaves after TTL, retention and erasure time together.
+The evaluator, the bases and a sweep's merges set the cells to null, with one class. The first two do so in every table, so that a later retention finds no cell in a change after the drop.
+
+I had written that no reader or audit depends on these cells. Both did.
+
+- Audits hashed them. They now skip them, and compare only digests that know the same drops.
+- A scan that was planned before the drop would have read null from a newer base. It now fails. A stripped index row gets the current schema version, by which a client with an older schema notices.
+
+## The status
+
+It is the least of three kinds of bound: history's as of its last complete collection, each shard's, and the first untiered change of each bucket.
+A shard whose watermark is at or above the earliest offset needs no bound of its own, since history still has that change.
+
+History's bound uses the head at the *start* of a collection, because objects with later stamps survive it. Every accepted file lowers the bound, since a change can be tiered and expire between two collections.
+An idle table is collected every D/8 too, which removes late uploads.
+
+The status stores no earlier result. Remembering the best one would keep it from falling during a move, but would be false after a restored disk.
+
+## Tests
+
+RESULTS
+
+## What remains
+
+- A node that is paused during an upload for longer than the retention and a collection can add an old file afterwards. The status misses it until the next collection has deleted it.
+- The status trusts cluster time. It reports no time after a collection whose clock was ahead, but only until the true time has passed that one.
+- The cost of a sweep was not measured on a large index or WAL. The copy of a WAL scans each group's moved entries again for each MiB.
+- Any rebuild of one bucket rewrites all of the table's buckets on that shard.

@@ -51,7 +51,7 @@ In those runs a widening took 0.6 and 0.95 s, a renaming of the table, which eve
 
 ## What fits later
 
-A new type is one `TypeCodec` and one cell; a nested type is a sized cell. Merges and compactions can set the cells of a dropped column to null, because no reader or audit depends on them.
+A new type is one `TypeCodec` and one cell; a nested type is a sized cell.
 
 ## What failed
 
@@ -62,4 +62,4 @@ Validation through a virtual call of the codec took about 62 ns instead of 55 fo
 
 ## What remains
 
-- Dropped cells stay in storage, and updates carry them forward.
+- Dropped cells leave all files only in a table with a retention; see [erasure](erasure.md).

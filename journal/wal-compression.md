@@ -37,4 +37,4 @@ A table has a generation, and a shard adopts the highest that it receives for it
 
 Without any compression the disk still stalls: at 450,000 writes/s with only 512 MiB of WAL retained, the slowest fsyncs of 5 s took up to 358 ms. I had hoped that so few blocks would stay in the host's cache.
 
-A symbol has at most 8 bytes that occurred at least three times in a sample. It is copied into up to 64 later segments, also those of peers. Erasing a value from the disk will have to retrain too.
+A symbol has at most 8 bytes that occurred at least three times in a sample. It is copied into up to 64 later segments, also those of peers. [Erasure](erasure.md) therefore keeps some tables out of the shared symbols.

@@ -1,5 +1,7 @@
 package io.lodestar.cli.history;
 
+import io.lodestar.client.history.ScanPlan;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -76,7 +78,8 @@ class ErasureIT {
           rows.subList(0, DELETED_ROW_COUNT).stream()
               .map(row -> Write.delete(toKey(row)))
               .toList());
-      client.getAdmin().alterColumns(TABLE, new SchemaChange.DropColumn("phone"));
+      ScanPlan earlierPlan = table.newScan().plan();
+client.getAdmin().alterColumns(TABLE, new SchemaChange.DropColumn("phone"));
       Instant removalTime = Instant.now();
       cluster.killNode(3);
       assertThat(findValues(cluster.getNode(3).getDataDirectory())).isNotEqualTo(liveValues);
@@ -94,7 +97,8 @@ class ErasureIT {
       table.refreshInfo();
       table.newScan().forEachRow(scannedRows::add);
       assertThat(scannedRows).hasSize(ROW_COUNT - DELETED_ROW_COUNT);
-      CliRun.run("", "audit", TABLE, "--server", cluster.getServers()).expectExitCode(0);
+      assertThatThrownBy(() -> earlierPlan.forEachRow(_ -> {})).hasMessageContaining("column 'phone', which the scan uses, was dropped");
+CliRun.run("", "audit", TABLE, "--server", cluster.getServers()).expectExitCode(0);
       verifyStatus(
           CliRun.run("", "table", "erasure-status", TABLE, "--server", cluster.getServers())
               .expectExitCode(0)

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.verify;
 
+import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStream;
 import io.lodestar.core.bytes.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -61,7 +62,9 @@ public final class ValueSearcher {
   private BitSet findRawValues(byte[] content) {
     var valueIds = new BitSet();
     for (int offset = 0; offset <= content.length - Long.BYTES; offset++) {
-      int valueId = valueIdsByFragment.get(Bytes.getLong(content, offset));
+      long fragment = Bytes.getLong(content, offset);
+// Most of a WAL's files is zeros.
+int valueId = fragment == 0 ? NO_VALUE : valueIdsByFragment.get(fragment);
       if (valueId != NO_VALUE) {
         valueIds.set(valueId);
       }
@@ -72,7 +75,7 @@ public final class ValueSearcher {
   private static byte[] decompressFrame(byte[] content, int offset) {
     var output = new ByteArrayOutputStream();
     try (var input =
-        new ZstdInputStream(new ByteArrayInputStream(content, offset, content.length - offset))) {
+        new ZstdInputStream(new ByteArrayInputStream(content, offset, content.length - offset), RecyclingBufferPool.INSTANCE)) {
       input.transferTo(output);
     } catch (IOException _) {
       // The bytes after the frame are no frame, and output has all that preceded them.

@@ -107,7 +107,12 @@ class RandomRunTest {
   }
 
   @Test
-  void seedDeterminesTheRun() {
+void seedsWithErasureKeepThePromises() {
+  LongStream.range(ErasureRun.FIRST_SEED, ErasureRun.FIRST_SEED + 4).parallel().forEach(RandomRunTest::runSeed);
+}
+
+@Test
+void seedDeterminesTheRun() {
     for (long seed : new long[] {0, 1, 2, 3, TransactionRun.FIRST_SEED}) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
     }
