@@ -1,5 +1,11 @@
 package io.lodestar.testkit.simulation.fault;
 
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -176,7 +182,9 @@ if (second >= retentionSeconds) {
   @Test
 void clocksThatJumpAheadExpireNothingEarly() {
   startCluster(3, 100);
-  load.insertRows(60);
+// In a younger cluster, no age is old enough.
+simulation.runFor(retention);
+load.insertRows(60);
   load.deleteOldestRows();
   simulation.runFor(ERASURE_TIME);
 
@@ -189,6 +197,34 @@ void clocksThatJumpAheadExpireNothingEarly() {
   simulation.runFor(Duration.ofSeconds(1));
   checkDeadline();
   load.checkRows();
+}
+
+@Test
+void indexFileThatAnotherTableSharesIsRewritten() {
+  startCluster(3, 2);
+  Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+  Table other = await(client.createTableAsync(TableSpec.of("other", Schema.parse("id INT", "id")).withBucketCount(1)));
+  await(other.writeAsync(Write.upsert(Row.of("id", 1))));
+  load.insertRows(60);
+  simulation.runFor(ERASURE_TIME);
+
+  load.deleteOldestRows();
+
+  stopWritesAndVerify();
+  assertThat(await(other.lookupRowAsync(Row.of("id", 1)))).isPresent();
+}
+
+@Test
+void rebuiltIndexProvesNothingUntilItsNextSweep() {
+  startCluster(3, 2);
+  load.insertRows(60);
+  stopWritesAndVerify();
+
+  cluster.getNode(3).getNode().getShards().getFirst().getLoop().execute(cluster.getNode(3).listBuckets().getFirst()::discardIndex);
+  simulation.runFor(Duration.ofSeconds(1));
+
+  assertThat(load.checkStatus().obstacles()).singleElement().asString().startsWith("node 3 ");
+  stopWritesAndVerify();
 }
 
 @Test
