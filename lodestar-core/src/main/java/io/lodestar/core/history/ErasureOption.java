@@ -1,6 +1,7 @@
 package io.lodestar.core.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.units.Units;
 import java.util.concurrent.TimeUnit;
@@ -21,17 +22,20 @@ public final class ErasureOption {
   private static final int MAX_DEFAULT_RATIO = 90;
 
   /** The limit for an explicit erasure time. */
-private static final int MAX_RATIO = 1000;
+  private static final int MAX_RATIO = 1000;
 
-private ErasureOption() {}
+  private ErasureOption() {}
 
-/** Throws {@link IllegalArgumentException} if the erasure time is too short for the retention. */
-public static void checkRatio(TableInfo table) {
-  checkArgument(
-      RetentionOption.getMicros(table) / MAX_RATIO <= getMicros(table),
-      "table option '%s' is '%s'; expected at least 1/%s of the retention '%s'",
-      NAME, table.options().get(NAME), MAX_RATIO, table.options().get(RetentionOption.NAME));
-}
+  /** Throws {@link IllegalArgumentException} if the erasure time is too short for the retention. */
+  public static void checkRatio(TableInfo table) {
+    checkArgument(
+        RetentionOption.getMicros(table) / MAX_RATIO <= getMicros(table),
+        "table option '%s' is '%s'; expected at least 1/%s of the retention '%s'",
+        NAME,
+        table.options().get(NAME),
+        MAX_RATIO,
+        table.options().get(RetentionOption.NAME));
+  }
 
   /** Returns {@link RetentionOption#FOREVER_MICROS} for a table that is never erased. */
   public static long getMicros(TableInfo table) {

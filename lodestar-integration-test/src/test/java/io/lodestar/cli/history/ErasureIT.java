@@ -1,8 +1,7 @@
 package io.lodestar.cli.history;
 
-import io.lodestar.client.history.ScanPlan;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Resources;
@@ -14,6 +13,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.client.history.ScanPlan;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.SchemaChange;
 import io.lodestar.launcher.ClusterSpec;
@@ -79,7 +79,7 @@ class ErasureIT {
               .map(row -> Write.delete(toKey(row)))
               .toList());
       ScanPlan earlierPlan = table.newScan().plan();
-client.getAdmin().alterColumns(TABLE, new SchemaChange.DropColumn("phone"));
+      client.getAdmin().alterColumns(TABLE, new SchemaChange.DropColumn("phone"));
       Instant removalTime = Instant.now();
       cluster.killNode(3);
       assertThat(findValues(cluster.getNode(3).getDataDirectory())).isNotEqualTo(liveValues);
@@ -97,8 +97,9 @@ client.getAdmin().alterColumns(TABLE, new SchemaChange.DropColumn("phone"));
       table.refreshInfo();
       table.newScan().forEachRow(scannedRows::add);
       assertThat(scannedRows).hasSize(ROW_COUNT - DELETED_ROW_COUNT);
-      assertThatThrownBy(() -> earlierPlan.forEachRow(_ -> {})).hasMessageContaining("column 'phone', which the scan uses, was dropped");
-CliRun.run("", "audit", TABLE, "--server", cluster.getServers()).expectExitCode(0);
+      assertThatThrownBy(() -> earlierPlan.forEachRow(_ -> {}))
+          .hasMessageContaining("column 'phone', which the scan uses, was dropped");
+      CliRun.run("", "audit", TABLE, "--server", cluster.getServers()).expectExitCode(0);
       verifyStatus(
           CliRun.run("", "table", "erasure-status", TABLE, "--server", cluster.getServers())
               .expectExitCode(0)

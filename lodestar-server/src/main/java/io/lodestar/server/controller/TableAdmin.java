@@ -1,6 +1,5 @@
 package io.lodestar.server.controller;
 
-import io.lodestar.core.history.ErasureOption;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multiset;
@@ -14,6 +13,7 @@ import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.TableDrop;
 import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.ErasureOption;
 import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -310,7 +310,7 @@ final class TableAdmin {
         editor -> {
           TableInfo table = update.apply(selector.apply(editor));
           MinClientVersionOption.checkChange(editor.getBase(), table);
-ErasureOption.checkRatio(table);
+          ErasureOption.checkRatio(table);
           editor.updateTable(table);
           return table;
         });
@@ -349,7 +349,7 @@ ErasureOption.checkRatio(table);
     checkName(metadata, table);
     checkLimits(metadata, table);
     MinClientVersionOption.checkChange(metadata, table);
-ErasureOption.checkRatio(table);
+    ErasureOption.checkRatio(table);
     List<NodeInfo> nodes =
         metadata.getMembers().stream()
             .filter(

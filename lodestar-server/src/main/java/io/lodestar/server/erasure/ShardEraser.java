@@ -1,14 +1,8 @@
 package io.lodestar.server.erasure;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import io.lodestar.storage.wal.GroupLog;
-import java.util.stream.LongStream;
-import java.util.Set;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.ErasureOption;
@@ -21,12 +15,18 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.storage.wal.GroupLog;
 import io.lodestar.storage.wal.Wal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +122,7 @@ public final class ShardEraser implements ChangelogListener {
     }
     updateTables();
     long nowMicros = getNowMicros();
-Supplier<Set<Integer>> unopenedTableIds = Suppliers.memoize(this::findTablesOfUnopenedReplicas);
+    Supplier<Set<Integer>> unopenedTableIds = Suppliers.memoize(this::findTablesOfUnopenedReplicas);
     for (int tableId : List.copyOf(tables.keySet())) {
       TableEraser table = requireNonNull(tables.get(tableId));
       table.poll(nowMicros, () -> unopenedTableIds.get().contains(tableId));
@@ -136,7 +136,9 @@ Supplier<Set<Integer>> unopenedTableIds = Suppliers.memoize(this::findTablesOfUn
   /** A node keeps a former replica until it is sure that its metadata is current. */
   private Set<Integer> findTablesOfUnopenedReplicas() {
     LongStream logGroupIds =
-        getShard().getWal().listGroups().stream().filter(log -> log.getLastIndex() > 0).mapToLong(GroupLog::getGroupId);
+        getShard().getWal().listGroups().stream()
+            .filter(log -> log.getLastIndex() > 0)
+            .mapToLong(GroupLog::getGroupId);
     return LongStream.concat(logGroupIds, Arrays.stream(getShard().getIndex().getGroupIds()))
         .filter(groupId -> getShard().findBucket(groupId) == null)
         .mapToObj(GroupIds::getTableId)

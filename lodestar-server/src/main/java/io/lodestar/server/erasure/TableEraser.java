@@ -1,20 +1,16 @@
 package io.lodestar.server.erasure;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import io.lodestar.core.history.ErasureOption;
 import io.lodestar.core.history.RetentionOption;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.DroppedCellRemover;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.erasure.ErasureRecord.Position;
 import io.lodestar.server.shard.Shard;
-import io.lodestar.storage.wal.GroupLog;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,7 +105,7 @@ final class TableEraser {
   }
 
   /** {@code hasUnopenedReplica} tells whether the files have a replica that is no open bucket. */
-void poll(long nowMicros, BooleanSupplier hasUnopenedReplica) {
+  void poll(long nowMicros, BooleanSupplier hasUnopenedReplica) {
     long erasureMicros = getRecord().erasureMicros();
     if (sweep != null) {
       ErasureRecord result = sweep.poll(nowMicros, erasureMicros);
@@ -129,7 +125,8 @@ void poll(long nowMicros, BooleanSupplier hasUnopenedReplica) {
       checkRecord(nowMicros);
       long dueMicros = findDueMicros(getRecord());
       // A replica that is not ready is awaited at each poll.
-      if (dueMicros > nowMicros || (!hasUnopenedReplica.getAsBoolean() && tryStartSweep(dueMicros))) {
+      if (dueMicros > nowMicros
+          || (!hasUnopenedReplica.getAsBoolean() && tryStartSweep(dueMicros))) {
         lastCheckNumber = checkNumber;
       }
     }

@@ -82,26 +82,28 @@ class WalCompressionTest {
   }
 
   @Test
-void symbolsOfErasableGroupsCompressButReachNoPeer() {
-  fixture.wal.setErasableGroups(groupId -> groupId == 1);
-  fixture.wal.discardSymbols();
-  GroupLog group = fixture.wal.getGroup(1);
-  long startBytes = fixture.wal.getSizeBytes();
+  void symbolsOfErasableGroupsCompressButReachNoPeer() {
+    fixture.wal.setErasableGroups(groupId -> groupId == 1);
+    fixture.wal.discardSymbols();
+    GroupLog group = fixture.wal.getGroup(1);
+    long startBytes = fixture.wal.getSizeBytes();
 
-  for (int count = 0; count < ENTRY_COUNT; count++) {
-    group.append(group.getLastIndex() + 1, 1, GroupLog.DATA_TYPE, fixture.newPayload(PAYLOAD_LENGTH));
-    // The active segment keeps the earlier symbols.
-    if (fixture.wal.getSizeBytes() - startBytes > 2 * SEGMENT_SIZE) {
-      assertThat(group.copyLastCompressedPayload()).isNull();
+    for (int count = 0; count < ENTRY_COUNT; count++) {
+      group.append(
+          group.getLastIndex() + 1, 1, GroupLog.DATA_TYPE, fixture.newPayload(PAYLOAD_LENGTH));
+      // The active segment keeps the earlier symbols.
+      if (fixture.wal.getSizeBytes() - startBytes > 2 * SEGMENT_SIZE) {
+        assertThat(group.copyLastCompressedPayload()).isNull();
+      }
+      fixture.sync();
     }
-    fixture.sync();
+
+    assertThat(fixture.wal.getSizeBytes() - startBytes)
+        .isLessThan(ENTRY_COUNT * PAYLOAD_LENGTH * 6 / 10);
   }
 
-  assertThat(fixture.wal.getSizeBytes() - startBytes).isLessThan(ENTRY_COUNT * PAYLOAD_LENGTH * 6 / 10);
-}
-
-@Test
-void damagedCompressedPayloadIsDecodedOrReportedAsMalformed() {
+  @Test
+  void damagedCompressedPayloadIsDecodedOrReportedAsMalformed() {
     CompressedPayload intact = compressPayload();
     int malformedCount = 0;
     for (int attempt = 0; attempt < 20_000; attempt++) {

@@ -63,8 +63,8 @@ public final class ValueSearcher {
     var valueIds = new BitSet();
     for (int offset = 0; offset <= content.length - Long.BYTES; offset++) {
       long fragment = Bytes.getLong(content, offset);
-// Most of a WAL's files is zeros.
-int valueId = fragment == 0 ? NO_VALUE : valueIdsByFragment.get(fragment);
+      // Most of a WAL's files is zeros.
+      int valueId = fragment == 0 ? NO_VALUE : valueIdsByFragment.get(fragment);
       if (valueId != NO_VALUE) {
         valueIds.set(valueId);
       }
@@ -75,7 +75,9 @@ int valueId = fragment == 0 ? NO_VALUE : valueIdsByFragment.get(fragment);
   private static byte[] decompressFrame(byte[] content, int offset) {
     var output = new ByteArrayOutputStream();
     try (var input =
-        new ZstdInputStream(new ByteArrayInputStream(content, offset, content.length - offset), RecyclingBufferPool.INSTANCE)) {
+        new ZstdInputStream(
+            new ByteArrayInputStream(content, offset, content.length - offset),
+            RecyclingBufferPool.INSTANCE)) {
       input.transferTo(output);
     } catch (IOException _) {
       // The bytes after the frame are no frame, and output has all that preceded them.

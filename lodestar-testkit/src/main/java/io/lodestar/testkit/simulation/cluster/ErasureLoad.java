@@ -1,6 +1,5 @@
 package io.lodestar.testkit.simulation.cluster;
 
-import io.lodestar.core.history.RetentionOption;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.ErasureStatus;
+import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
@@ -75,9 +75,9 @@ public final class ErasureLoad {
   }
 
   /** {@code startMicros} is the true time at which it was submitted. */
-private record AppliedWrite(int bucket, long offset, long startMicros) {}
+  private record AppliedWrite(int bucket, long offset, long startMicros) {}
 
-private final SimulatedCluster cluster;
+  private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final SplittableRandom random;
   private final ValueSearcher searcher;
@@ -97,7 +97,7 @@ private final SimulatedCluster cluster;
 
   private final BitSet phones = new BitSet();
   private final List<AppliedWrite> appliedWrites = new ArrayList<>();
-private int employer;
+  private int employer;
   private int insertCount;
   private int pendingCount;
   private boolean isWriting;
@@ -185,17 +185,19 @@ private int employer;
   }
 
   /** Fails if a change has expired before its retention has passed in true time. */
-public void checkNothingExpiredEarly() {
-  long[] earliestOffsets = new BlobChecker(cluster, getTable()).getHead().earliestOffsets();
-  long cutoffMicros = simulation.getTrueTimeMicros() - RetentionOption.getMicros(getTable());
-  for (AppliedWrite write : appliedWrites) {
-    if (write.offset() < earliestOffsets[write.bucket()] && write.startMicros() > cutoffMicros) {
-      throw new PromiseViolation("retention: %s has expired %s ms early", write, (write.startMicros() - cutoffMicros) / 1000);
+  public void checkNothingExpiredEarly() {
+    long[] earliestOffsets = new BlobChecker(cluster, getTable()).getHead().earliestOffsets();
+    long cutoffMicros = simulation.getTrueTimeMicros() - RetentionOption.getMicros(getTable());
+    for (AppliedWrite write : appliedWrites) {
+      if (write.offset() < earliestOffsets[write.bucket()] && write.startMicros() > cutoffMicros) {
+        throw new PromiseViolation(
+            "retention: %s has expired %s ms early",
+            write, (write.startMicros() - cutoffMicros) / 1000);
+      }
     }
   }
-}
 
-/** Fetches the status, and fails if a file contradicts it. */
+  /** Fetches the status, and fails if a file contradicts it. */
   @CanIgnoreReturnValue
   public ErasureStatus checkStatus() {
     return requireNonNull(await(submitStatusCheck()), "the status is unavailable");
@@ -388,8 +390,13 @@ public void checkNothingExpiredEarly() {
       after.streamValueIds().forEach(this::addReference);
     }
     long startMicros = simulation.getTrueTimeMicros();
-writeUntilAnswered(write).thenAccept(result -> {
- if (result instanceof WriteResult.Applied applied) { appliedWrites.add(new AppliedWrite(applied.bucket(), applied.offset(), startMicros)); }
+    writeUntilAnswered(write)
+        .thenAccept(
+            result -> {
+              if (result instanceof WriteResult.Applied applied) {
+                appliedWrites.add(
+                    new AppliedWrite(applied.bucket(), applied.offset(), startMicros));
+              }
               pendingCount--;
               if (before != null) {
                 before.streamValueIds().forEach(this::removeReference);

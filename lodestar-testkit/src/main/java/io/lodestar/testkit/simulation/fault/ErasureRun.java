@@ -84,7 +84,7 @@ final class ErasureRun {
           statusCheck = people.submitStatusCheck();
         }
         simulation.runFor(Duration.ofSeconds(3));
-people.checkNothingExpiredEarly();
+        people.checkNothingExpiredEarly();
       }
       faults.stop();
       load.stop();
@@ -96,7 +96,8 @@ people.checkNothingExpiredEarly();
       for (int step = 0; step < 4; step++) {
         simulation.runFor(retention.plus(ERASURE_TIME).dividedBy(4));
         people.checkStatus();
-people.checkNothingExpiredEarly(); }
+        people.checkNothingExpiredEarly();
+      }
       people.checkErasedBefore(
           simulation.getTrueTimeMicros(),
           "the retention and the erasure time have passed without a fault");

@@ -1,19 +1,19 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.client.Lodestar;
-import io.lodestar.client.Row;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.client.Table;
-import io.lodestar.client.TableSpec;
-import io.lodestar.client.Write;
 import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ErasureStatus;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.PromiseViolation;
@@ -52,7 +52,7 @@ class ErasureScenarioTest {
     for (int second = 0; second < retentionSeconds + 60; second += 5) {
       simulation.runFor(Duration.ofSeconds(5));
       load.checkNothingExpiredEarly();
-if (second >= retentionSeconds) {
+      if (second >= retentionSeconds) {
         checkDeadline();
         assertThat(load.checkStatus()).matches(ErasureStatus::meetsDeadline);
       }
@@ -180,55 +180,64 @@ if (second >= retentionSeconds) {
   }
 
   @Test
-void clocksThatJumpAheadExpireNothingEarly() {
-  startCluster(3, 100);
-// In a younger cluster, no age is old enough.
-simulation.runFor(retention);
-load.insertRows(60);
-  load.deleteOldestRows();
-  simulation.runFor(ERASURE_TIME);
+  void clocksThatJumpAheadExpireNothingEarly() {
+    startCluster(3, 100);
+    // In a younger cluster, no age is old enough.
+    simulation.runFor(retention);
+    load.insertRows(60);
+    load.deleteOldestRows();
+    simulation.runFor(ERASURE_TIME);
 
-  cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ofDays(30)));
-  for (int second = 20; second < 120; second += 5) {
-    simulation.runFor(Duration.ofSeconds(5));
-    load.checkNothingExpiredEarly();
+    cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ofDays(30)));
+    for (int second = 20; second < 120; second += 5) {
+      simulation.runFor(Duration.ofSeconds(5));
+      load.checkNothingExpiredEarly();
+    }
+
+    simulation.runFor(Duration.ofSeconds(1));
+    checkDeadline();
+    load.checkRows();
   }
 
-  simulation.runFor(Duration.ofSeconds(1));
-  checkDeadline();
-  load.checkRows();
-}
+  @Test
+  void indexFileThatAnotherTableSharesIsRewritten() {
+    startCluster(3, 2);
+    Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+    Table other =
+        await(
+            client.createTableAsync(
+                TableSpec.of("other", Schema.parse("id INT", "id")).withBucketCount(1)));
+    await(other.writeAsync(Write.upsert(Row.of("id", 1))));
+    load.insertRows(60);
+    simulation.runFor(ERASURE_TIME);
 
-@Test
-void indexFileThatAnotherTableSharesIsRewritten() {
-  startCluster(3, 2);
-  Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
-  Table other = await(client.createTableAsync(TableSpec.of("other", Schema.parse("id INT", "id")).withBucketCount(1)));
-  await(other.writeAsync(Write.upsert(Row.of("id", 1))));
-  load.insertRows(60);
-  simulation.runFor(ERASURE_TIME);
+    load.deleteOldestRows();
 
-  load.deleteOldestRows();
+    stopWritesAndVerify();
+    assertThat(await(other.lookupRowAsync(Row.of("id", 1)))).isPresent();
+  }
 
-  stopWritesAndVerify();
-  assertThat(await(other.lookupRowAsync(Row.of("id", 1)))).isPresent();
-}
+  @Test
+  void rebuiltIndexProvesNothingUntilItsNextSweep() {
+    startCluster(3, 2);
+    load.insertRows(60);
+    stopWritesAndVerify();
 
-@Test
-void rebuiltIndexProvesNothingUntilItsNextSweep() {
-  startCluster(3, 2);
-  load.insertRows(60);
-  stopWritesAndVerify();
+    cluster
+        .getNode(3)
+        .getNode()
+        .getShards()
+        .getFirst()
+        .getLoop()
+        .execute(cluster.getNode(3).listBuckets().getFirst()::discardIndex);
+    simulation.runFor(Duration.ofSeconds(1));
 
-  cluster.getNode(3).getNode().getShards().getFirst().getLoop().execute(cluster.getNode(3).listBuckets().getFirst()::discardIndex);
-  simulation.runFor(Duration.ofSeconds(1));
+    assertThat(load.checkStatus().obstacles()).singleElement().asString().startsWith("node 3 ");
+    stopWritesAndVerify();
+  }
 
-  assertThat(load.checkStatus().obstacles()).singleElement().asString().startsWith("node 3 ");
-  stopWritesAndVerify();
-}
-
-@Test
-void idleTableIsNotRewritten() {
+  @Test
+  void idleTableIsNotRewritten() {
     startCluster(3, 2);
     load.insertRows(60);
     load.deleteOldestRows();
@@ -256,8 +265,13 @@ void idleTableIsNotRewritten() {
                             ErasureLoad.TABLE_NAME, Map.of("erasure-time", "19s"))))
         .hasMessageContaining(
             "'erasure-time' is '19s'; expected at least 10 times history.plan-lifetime, which is 2s");
-assertThatThrownBy(() -> await(startAdmin().setTableOptionsAsync(ErasureLoad.TABLE_NAME, Map.of("retention", "6h"))))
-  .hasMessageContaining("'erasure-time' is '20s'; expected at least 1/1000 of the retention '6h'");
+    assertThatThrownBy(
+            () ->
+                await(
+                    startAdmin()
+                        .setTableOptionsAsync(ErasureLoad.TABLE_NAME, Map.of("retention", "6h"))))
+        .hasMessageContaining(
+            "'erasure-time' is '20s'; expected at least 1/1000 of the retention '6h'");
   }
 
   private static List<Path> listRunFiles(SimulatedNode node) {

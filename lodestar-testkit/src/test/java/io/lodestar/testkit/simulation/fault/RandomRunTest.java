@@ -107,12 +107,14 @@ class RandomRunTest {
   }
 
   @Test
-void seedsWithErasureKeepThePromises() {
-  LongStream.range(ErasureRun.FIRST_SEED, ErasureRun.FIRST_SEED + 4).parallel().forEach(RandomRunTest::runSeed);
-}
+  void seedsWithErasureKeepThePromises() {
+    LongStream.range(ErasureRun.FIRST_SEED, ErasureRun.FIRST_SEED + 4)
+        .parallel()
+        .forEach(RandomRunTest::runSeed);
+  }
 
-@Test
-void seedDeterminesTheRun() {
+  @Test
+  void seedDeterminesTheRun() {
     for (long seed : new long[] {0, 1, 2, 3, TransactionRun.FIRST_SEED}) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
     }
