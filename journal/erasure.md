@@ -65,7 +65,11 @@ The status stores no earlier result. Remembering the best one would keep it from
 
 ## Tests
 
-RESULTS
+`ValueSearcher` finds any 8 bytes of a planted value, raw or in a Zstandard frame, and uses none of the product's readers. Every run must also find each live value on each replica and in the blob store.
+`ErasureScenarioTest` has the scripted cases, `ErasureIT` searches the files of three real nodes, and `StoredErasureIT` erases the data of release 0.3.0.
+The simulator's seeds from 80,000,000 on add random faults, and search all files for each status that they fetch.
+
+The first version of the scripted tests missed four of eleven mutations: symbols that reach peers, a shared index file, a rebuilt index, and an expiry by the wall clock alone.
 
 ## What remains
 
