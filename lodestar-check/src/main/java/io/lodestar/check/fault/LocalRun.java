@@ -1,6 +1,7 @@
 package io.lodestar.check.fault;
 
 import io.lodestar.check.load.Recorder;
+import io.lodestar.core.units.Units;
 import io.lodestar.launcher.ClusterSpec;
 import io.lodestar.launcher.ProcessCluster;
 import io.lodestar.testkit.event.EventLog;
@@ -26,6 +27,10 @@ public record LocalRun(
     List<FaultKind> faultKinds,
     Duration duration,
     long seed) {
+  private static final String PLAN_LIFETIME = "history.plan-lifetime";
+  private static final String DEFAULT_PLAN_LIFETIME = "5s";
+  private static final int MIN_PLAN_LIFETIMES_PER_ERASURE = 10;
+
   private static final Map<String, String> DEFAULT_SETTINGS =
       Map.ofEntries(
           Map.entry("wal.segment-size", "256KiB"),
@@ -36,7 +41,7 @@ public record LocalRun(
           Map.entry("memory.budget", "16MiB"),
           Map.entry("history.compaction-interval", "5s"),
           Map.entry("history.base-interval", "10s"),
-          Map.entry("history.plan-lifetime", "5s"),
+          Map.entry(PLAN_LIFETIME, DEFAULT_PLAN_LIFETIME),
           Map.entry("controller.snapshot-entries", "50"),
           Map.entry("balance.leader-delay", "2s"),
           Map.entry("repair.delay", "4s"));
@@ -63,6 +68,9 @@ public record LocalRun(
                 replicaCount,
                 ItemRows.drawSchema(seed))) {
       recorder.startLoad(writesPerSecond);
+      String planLifetime = settings.getOrDefault(PLAN_LIFETIME, DEFAULT_PLAN_LIFETIME);
+      recorder.startErasure(
+          Units.parseDuration(planLifetime).multipliedBy(MIN_PLAN_LIFETIMES_PER_ERASURE));
       recorder.startKafkaConsumers(gateways.getAddresses());
       new FaultInjector(cluster, log, recorder::waitForHistory, seed)
           .injectFaults(faultKinds, duration);

@@ -64,6 +64,7 @@ public final class Recorder implements AutoCloseable {
   private final SelectionGenerator selections;
   private final RetentionProbe retentionProbe;
   private final TtlProbe ttlProbe;
+  private final SchemaProbe schemaProbe;
   private final HistorySampler history;
   private final TransactionRecorder transactions;
   private final ReusedNameAdmin reusedNameAdmin;
@@ -125,6 +126,7 @@ public final class Recorder implements AutoCloseable {
     history = new HistorySampler(log, longTimeoutClient.getTable(), command);
     retentionProbe = new RetentionProbe(log, servers, tableName + "_expiring", replicaCount);
     ttlProbe = new TtlProbe(log, servers, tableName + "_ttl", replicaCount);
+    schemaProbe = new SchemaProbe(servers, tableName + "_altered", replicaCount);
     transactions =
         new TransactionRecorder(
             log, client, servers, httpAddresses, tableName + "_stock", replicaCount);
@@ -184,6 +186,8 @@ public final class Recorder implements AutoCloseable {
     startLoop("cli buckets", 8000, history::sampleWithCommand);
     startLoop("retention", 500, retentionProbe::writeAndSample);
     startLoop("ttl", 200, ttlProbe::writeAndSample);
+    retryUntilRecovered("first altered rows", schemaProbe::insertRows);
+    startLoop("altered table", 100, schemaProbe::sendNextRequest);
     retryUntilRecovered("first creation", reusedNameAdmin::ensureCreationApplied);
     startLoop("reused name admin", 500, reusedNameAdmin::makeNextCall);
     reusedNameClients.forEach(user -> startLoop("reused name", 400, user::useTable));
@@ -193,6 +197,11 @@ public final class Recorder implements AutoCloseable {
 
     Iterator<Runnable> nextCommand = Iterables.cycle(commands).iterator();
     startLoop("cli", 200, () -> nextCommand.next().run());
+  }
+
+  /** Makes the nodes erase one table's replaced values within {@code duration} of its retention. */
+  public void startErasure(Duration duration) {
+    retryUntilRecovered("erasure time", () -> schemaProbe.setErasureTime(duration));
   }
 
   /** Adds a follower and replays through Kafka gateways. The load must have started. */
@@ -247,6 +256,7 @@ public final class Recorder implements AutoCloseable {
             () -> retryUntilRecovered("final named reader", () -> readAsNamedReader(false)),
             () -> retryUntilRecovered("final audit", () -> command.runCommand("audit", tableName)),
             () -> retryUntilRecovered("final expiry", ttlProbe::recordFinalChanges),
+            () -> retryUntilRecovered("final altered rows", schemaProbe::checkFinalRows),
             () -> retryUntilRecovered("final tables", tableProbe::checkAbsentTables),
             () -> retryUntilRecovered("final schema", this::checkAddedColumns))
         .map(Thread.ofPlatform()::start)
@@ -279,6 +289,7 @@ public final class Recorder implements AutoCloseable {
     tableProbe.close();
     retentionProbe.close();
     ttlProbe.close();
+    schemaProbe.close();
     reusedNameAdmin.close();
     reusedNameClients.forEach(ReusedNameClient::close);
   }
