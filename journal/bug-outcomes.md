@@ -113,3 +113,19 @@ It is a [known issue](../docs/reference/known-issues.md), and its test is expect
 |---|---|---|
 | [idle-index-fsync-hands-over-late](bugs/idle-index-fsync-hands-over-late.md) | The handover takes 10 s if no request waits. | `IndexStallScenarioTest.leaderHandsOverWhenFsyncThatDelaysNoWriteHangs` |
 | [graceful-stop-resets-connections](bugs/graceful-stop-resets-connections.md) | A connection in its handshake is reset. | `GracefulStopTest.answersRequestInTheAcceptQueue` |
+
+## The 90 reproductions
+
+Independent testers had left a script for each of 90 earlier bugs, outside the repository. All ran on `8f9b22f2f`, with the adaptations of [the first check](independent-check-0.4.0.md#the-90-reproductions-of-earlier-bugs), and 75 passed.
+The two scripts that upgrade started from release 0.3.0. The other 15 showed no regression. Their second runs were on `4ea6637f5`.
+
+| Reproduction | Why it did not pass | Second run |
+|---|---|---|
+| `join-as-of-live-events-get-nulls`, `python-row-filter-wrong-rows`, `spark-cannot-read-table-named-history`, `spark-stream-omits-older-commits`, `spark-stream-resumes-on-other-table` | Spark needs Lodestar's jar. | They pass with it. |
+| `purge-during-backup`, `foreign-restore-loses-history`, `foreign-restore-uses-cached-marker` | A restore of another cluster's table needs `--tiered-only`. | They pass with it. |
+| `sink-misses-lost-writes`, `uncommitted-purge-after-recovery` | A declared loss needs `--confirm`. | They pass with it. |
+| `audit-skips-history-files` | Its failed scan has the file repaired before the audit, which is then right. | It passes with the audit first. |
+| `outdated-store-takes-commits` | It restarts the controller's leader until the node with the outdated store leads, which never happened. | It passes after six attempts. That node reports its store as unreadable, and no change is lost. |
+| `stream-from-time-starts-early` | Its reader had printed nothing when the script stopped it after 9 s. The cores were overloaded, but the cause is not proven. | It passes unchanged. |
+| `lease-with-stopped-clock` | The setting `lease` was removed. | None |
+| `failed-condition-applies-after-loss` | A declared loss needs `--confirm`. | **The bug still shows.** It is [inherent](#inherent). |

@@ -95,3 +95,13 @@ Another tester (a model), which wrote none of these changes, gave each a verdict
 | `LossPlanChecker` had no end of a range | Weaker. The runbook says that a range ends at the declaration. | An acknowledged transaction that begins after the nodes' destruction must not be split. |
 | The restore as of a time had one replica | Weaker | It has the table's replicas, or as many as there are active nodes. |
 | `CollapseScenarioTest` had lost its limit on the links | Weaker. The load's notes compress so well that its links carried 0.6 Mbit/s. | Two cases add incompressible writes, and limit the links so that the load uses 80% of the busiest. [They pass](collapse-cases.md#simulated) with a limit of 0.5 s for every write. |
+
+The same tester read the fault tests that others changed afterwards.
+
+| Change | Verdict |
+|---|---|
+| `CollapseScenarioTest` calls a group intact if its surviving voters are a majority (`2c18169c7`) | As strict. The test had expected a leader from two voters of which it killed one. |
+| The simulator's cancellation of a drain fences the earlier drain (`d076a82f7`) | No checker changed. |
+| `historyAdvancesAfterRestartWithSlowerTasks` (`5fd7ce097`) | Stricter: it was an expected failure, and has the same 20 seeds. |
+| `ErasureLoad` expects each live value on as many disks as the smallest group has voters | Slightly weaker, but right: a drain and a loss can leave two. It only proves that the search works; lookups and history check the rows. |
+| Most simulator seeds use the three-hop proof of leadership (`d359b5284`) | No limit or assertion changed, but the schedules of fixed seeds did. A quarter of the seeds keep ReadIndex. |

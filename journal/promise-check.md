@@ -248,6 +248,7 @@ columns. The model has five columns; the others are functions of those, and are 
 | Java, HTTP | One name that is created, altered, dropped and restored through random nodes. One call in four is withheld until later calls have ended. Each node's clients write to the name, keep old handles, and present old positions. |
 | Java | Writes to a table with a retention of 30 s, and its earliest offset |
 | Java | Writes and lookups of a table with a TTL of 5 s |
+| Java | Transactions, lookups and scans of a table with a nested column, while another column is added, renamed, widened and dropped. `local` gives it the shortest erasure time, which makes the nodes rewrite the WALs of all tables. A wrong row counts as `UNEXPECTED_FAILURE`. |
 | Command line | A named reader that is killed and resumes; `--from snapshot`; `table buckets`; a final `audit` |
 | Kafka's Java consumer | A follower, and replays from offsets. `local` starts two gateways, and kills or pauses one every 16 s; `record` takes `--kafka`. |
 | SQL | `NAME`, `NAME_as_of` and `NAME_changelog_since` |

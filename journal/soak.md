@@ -122,3 +122,22 @@ The final comparison then failed with an error: it reads the changes around each
 
 `workloads/soak-local.yaml` ran for 30 minutes at 100,000 writes/s with 11 faults, beside other work that kept the load average between 30 and 70. It had no violation, failed request or unchecked result, and 600 replicas compared equal.
 The longest stall was 6.2 s, the history lag at most 72 s, and the write p99 1.04 s. The command exited with 3 because the generator was saturated, so the latencies are no measurement. Descriptors were not sampled.
+
+## A run of `5fd7ce097`, which did not pass
+
+It ran `workloads/soak-local.yaml` at **50,000 writes/s**, instead of the 175,000 that are half the best rate. Nodes and generator shared six cores, of which that rate used about 4.5 in a trial.
+To fit 15 GB of disk, it had a million keys, `wal.retained-size=768MiB` and heaps of 2.5 GiB. Upserts replaced the inserts, so that the rows themselves do not grow.
+
+| Highest value on any server | Minutes 0 to 10 | 10 to 20 | 20 to 30 |
+|---|---|---|---|
+| Resident memory, GiB | 2.80 | 2.83 | 2.84 |
+| Threads | 76 | 75 | 78 |
+| Descriptors | 429 | 463 | 393 |
+| Data directory, GiB | 1.5 | 2.0 | 1.6 |
+| Blob store, GiB | 2.7 | 2.9 | 3.0 |
+| History lag, s | 74 | 68 | 73 |
+
+Memory, descriptors and the data directories levelled off, and two nodes ran throughout. The blob store rose and fell between 2.0 and 3.0 GiB; its peaks still grew by 5% per period. The running checks found no violation after 11 faults, and no node exited.
+
+**In minutes 20 and 21, 39,597 requests timed out,** and the slowest took 46 s. The tester ran other fault tests on the same six cores, and the heaviest ran in just those minutes. That was a mistake, and is the probable cause.
+**The final comparison then failed with an error,** as in the overloaded run above: the retention had removed the changes around a write with an unknown outcome. The benchmark deleted the data, so no `audit` followed.
