@@ -99,7 +99,7 @@ replicates and votes as usual, but it serves no request, and hands over leadersh
 | The hot log has the missing changes | The hot log |
 | The missing changes are fewer than the rows of the newest base and the changes after it | Those changes, from cold history |
 | Otherwise | The rows that cold history has at the tiered offset |
-| History would supply `index.peer-copy-rows` (100,000) rows or more | All peers at once. A replay is preferred to a peer with over twice as many rows as it has changes. |
+| History would supply `index.peer-copy-rows` rows or more; [the default fell from 100,000 to 1,000](large-clusters.md#the-repair-read-history-for-tiny-indexes) | All peers at once. A replay is preferred to a peer with over twice as many rows as it has changes. |
 | Those peers are at their limit | Cold history, for two buckets per node on different shards, until a peer is at less than half of its limit. The others wait. |
 | The node cannot write run files | All peers, into the write buffer. The old index is deleted first, and an index larger than the buffer continues as flushes succeed. |
 | The blob store fails | Any peer. A usable index is given up only after three failures. |

@@ -81,9 +81,70 @@ The buckets are nearly empty, so the repair's time is that of its coordination. 
 - A stream grants each node at least 512 KiB of credit, so a stalled reader of 900 nodes can buffer 450 MB.
 - An idle stream gets five heartbeats a second from each node.
 
-## The questions for 900 machines
+## The run on 500 machines
 
-Do 900 servers of one core carry 1.5M writes/s through the loss of a rack with the controller's leader, with every check passed and a history lag under 120 s? Which ends first: the generators' packets, the controller's loop, or the commits of a 7 MB head? The profile `large` of [the scripts](../docs/reference/fleet-benchmark.md) is that run.
+The questions were written for 900 servers of one core. Only 500 machines were available, so the profile `large` ran on 404 servers of two cores, at commit 5c0eb2c75. It cost 388 core-hours.
+A rack of 17 servers with the controller's leader was paused at about second 85 of 300. [Where the time goes](where-the-time-goes.md#404-servers-release-040) has the tables.
+
+| Question | Answer |
+|---|---|
+| Do the servers carry 1.5M writes/s through the loss of a rack with the controller's leader? | Yes, in every minute. The slowest request took 3.3 s. Servers of one core would not: the median machine computed on 1.3 cores, half of that in the tunnel and the kernel. |
+| Does every check pass? | No request failed, and no promise was violated. The generators sent late, by 4 to 7 ms at p99, so the latencies are formally invalid. |
+| Does history lag by less than 120 s? | Before the loss, by at most 104 s. After it, **by 233 s, and by 277 s after the load.** |
+| Which ends first: the generators' packets, the controller's loop, or the commits of a 7 MB head? | None of them. The blob store's lock on the next commit marker did. A generator sent 19,000 of about 25,000 possible packets a second, and the controller's loop used at most 0.44 cores. The threads that check files and write commits used at most 0.17. |
+
+The run showed three faults. Their fixes have failing tests in the simulator, but **none of them has run on a fleet.**
+
+### A bucket without a leader, in the status only
+
+The status said that one bucket had no leader, while the nodes' own metrics summed to 50,000. The health turned `unavailable` 75 s into one term of the controller and 50 s into the next, and stayed so for the rest of each.
+
+A replica counts as leader until its shard's next cycle, but its term is Raft's current one. A report that was collected between a vote request and that cycle therefore claimed the successor's term.
+If it arrived after the successor's report, it replaced that entry, and the next heartbeat withdrew it. The successor sends only changes, so it did not report again. Slow nodes and the balancer moved about 100 leaders a second, which made this rare order likely.
+The logs do not name the bucket. This is the only sequence that I found which fits them.
+
+- A report now carries the term in which the replica leads. `LeaderReportTest` reported term 2 for a leader of term 1 before.
+- The controller keeps every claim until its node withdraws it, and a withdrawn claim yields to any other of a live node. So the result no longer depends on the order of arrival. Three new cases of `NodeTrackerTest` failed before.
+- **A wrong guess** was that each status had caught another bucket in a handover. The health metric showed 39 consecutive samples.
+
+### History stalled on one upload
+
+| Seconds | HEAD requests a second, from all nodes | Commits |
+|---|---|---|
+| Until 85 | 50 to 80 | Regular |
+| 130 to 230 | 300 to 650, mostly from rebuilds | None from 150 on |
+| 230 to 390 | 900 to 1,500, mostly from the nodes' polls | `inventory` resumed at about 250, as the rebuilds ended. `orders` had none. |
+| After 400 | 40 to 100 | `orders` caught up within 20 s. |
+
+Two successive leaders of the controller each counted 23 failed upload attempts, and the one that gave up named the commit marker: "cannot write commits/000000000058: no answer in 3 attempts". Other uploads succeeded all the while.
+A node finds the newest commit by requesting the name of the next marker. A distributed MinIO locks a name for each read, and grants a write only when no reader holds it. Its maintainers [call the resulting starvation expected](https://github.com/minio/minio/issues/16514).
+This cause is inferred from those facts. MinIO would not start as a cluster on one machine's loopback address, so I did not reproduce the lock itself.
+
+Every rebuild searched for the newest marker. Then the controller's leadership moved again, at second 208. A new leader quotes no tiered offsets until it has written the marker, so all 387 nodes read the blob store themselves, every few seconds. That sustained the stall after the repair.
+The 45,000 buckets of `inventory` are polled only every 22 s, which let its upload through.
+
+- **The limit on accepted ranges and the backoff were consequences.** The limit of 32 MiB holds three rounds of this cluster, and was reached 85 s after the last commit.
+- **The nodes' reads now share a rate:** two a second for a table, in a cluster of any size. In `MarkerProbeTest`, 40 nodes made 831 requests for a blocked marker in 10 s, and now make at most 400. At 404 nodes the interval grows from 2.5 to 202 s. A node that cannot reach the controller keeps its WAL that much longer.
+- **An empty index no longer reads history** to decide on its source; see below.
+- **Not fixed:** each plan for a reader of history still searches for the newest marker, so many concurrent readers could starve it too. A listing would avoid the name, but Lodestar does not rely on complete listings.
+
+Before the loss, the median node saw a lag of 25 to 50 s: the tiering interval of 30 s, the commit, and up to 22 s until its next poll. The highest was about twice that.
+
+### The repair read history for tiny indexes
+
+The 6,500 indexes had about 1,200 rows each, so they were below `index.peer-copy-rows`, and came from history. But that cost follows the number of files, not of rows: each bucket had a small range in about ten tiered files.
+A rebuild took about 25 GET requests and 5 MB, with a footer to parse for each file. The blob store's traffic doubled, and the median node needed 109 s for 23 indexes. The S3 client's threads and their garbage are what tripled the groups "other" and "collector".
+
+The 52 rebuilds whose plan timed out fell back to their peers, and took 1.1 s at the median, under the same load. A node runs four such copies at once.
+
+- The default of `index.peer-copy-rows` is now 1,000, and an empty index compares it with the start of its hot log instead of a plan. History remains the source while the peers are busy or down. In `MarkerProbeTest`, a replaced disk now reads no data file.
+- Extrapolated from those 52 copies, the repair would take about 10 s instead of 156.
+- **A wrong guess** was that each rebuild read the head again. No head was published for most of that time, and the profile of a rebuilding node shows requests and footers.
+
+### What remains
+
+- **The cold reader reached 187,000 changes/s.** It received 52 to 69 MB/s before the loss and 12 to 45 MB/s after it, with at least one core idle, so it waited. That is about 200 bytes per change, twice the figure of 4,000 buckets. It was not profiled. The slowest history query took 82 s.
+- **Leadership never settled.** Nodes were found slow 130 times, and the balancer changed hundreds of preferred leaders every few seconds, also after the load. On the controller's leader, planning took 0.2 to 0.4 cores and the collector up to 0.7, in a heap of 2 GiB. Over 1,700 heartbeats failed during the run, and were repeated.
 
 ## Details in release 0.4.0
 

@@ -138,7 +138,7 @@ benchmark's progress, and each node's traffic and leaders. Run it as root under 
 | `memory.yaml` | The reference workload, 600,000 writes/s | 3 nodes of 4 cores, 20 million keys |
 | `disk.yaml` | The same, 120,000 writes/s | 65 million keys, a 2.5 GiB heap, an index that bypasses the page cache |
 | `fleet.yaml` | The same, 1.5 million writes/s | 60 machines, 4,000 buckets |
-| `fleet-large.yaml` | The same with three readers | 900 machines of one core, 50,000 buckets |
+| `fleet-large.yaml` | The same with three readers | 404 machines of two cores, 50,000 buckets |
 | `fleet-node.yaml` | The same, 75,000 writes/s in the small frames that one of 60 nodes gets | 3 nodes of 4 cores, 2 million keys |
 | `node-loss.yaml` | The same, 200,000 writes/s; a node is killed and restarted 60 s later | As `memory.yaml` |
 | `reader-lag.yaml` | The same, 200,000 writes/s; the live readers stop for 10 s | As `memory.yaml` |

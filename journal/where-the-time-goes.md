@@ -2,6 +2,59 @@
 
 The job is sustained, so it has no finishing time. Its limit is a rate, and its phases are the stages of a request.
 
+## 404 servers, release 0.4.0
+
+The profile `large`, once, at commit 5c0eb2c75: 401 servers of 2 cores and three seeds of 4, 76 generators, MinIO on 20 machines, and 60 million keys in 50,000 buckets. A rack of 17 servers with the controller's leader was paused at about second 85 of 300, and its indexes were rebuilt from second 129.
+No request failed, and no promise was violated. The generators were late, so the latencies are formally invalid. [What grows with the cluster](large-clusters.md#the-run-on-500-machines) traces the run's three faults, whose fixes have not run on a fleet.
+
+**The limit** for lookups is the same traffic between servers that do no work: 23 ms at p50, and 423 ms at p99. It was measured only before the run, and Lodestar stayed below it, so it is too noisy to show the remaining gap.
+The limit for the history lag is the tiering interval of 30 s. That for the repair is about 10 s, extrapolated from the run's 52 copies between peers.
+
+| Minute | Writes/s | Write p50; p99, ms | Lookup p50; p99, ms | Delivery p99, ms | History lag, s |
+|---|---|---|---|---|---|
+| 1 | 1,501,672 | 46; 287 | 14; 179 | 313 | 104 |
+| 2, with the loss | 1,498,305 | 45; 283 | 13; 175 | 249 | 95 |
+| 3, with the repair | 1,499,974 | 66; 518 | 17; 151 | 485 | 131 |
+| 4, with the repair | 1,502,656 | 59; 367 | 16; 127 | 352 | 191 |
+| 5, with its end | 1,504,295 | 59; 338 | 16; 117 | 500 | 233 |
+
+| Mean ms | Client | Network | Confirmation | Queue | Round | Fsync | Peers | Apply and reply |
+|---|---|---|---|---|---|---|---|---|
+| Typical lookup, minute 1 | 0.4 | 8.5 | 5.0 | | | | | |
+| Slowest 1% of lookups | 52 | 308 | 23 | 4.4 | | | | 0.3 |
+| Typical write, minute 1 | 23 | 16 | | 0.9 | 4.8 | 2.4 | 3.6 | 1.0 |
+| Slowest 1% of writes, minute 1 | 100 | 275 | | 21 | 59 | 15 | 12 | 19 |
+| Slowest 1% of writes, minute 3 | 77 | 140 | | 91 | 436 | 23 | 16 | 35 |
+
+| A server's 2 cores: median; 90% | Before the loss | After it |
+|---|---|---|
+| Lodestar | 0.60; 0.69 | 0.71; 0.82 |
+| With the tunnel and the kernel | 1.27; 1.38 | 1.34; 1.43 |
+| Stolen | 0.16; 0.37 | 0.18; 0.31 |
+| Idle | 0.53; 0.64 | 0.46; 0.58 |
+| Waiting for the disk | 0.02; 0.03 | 0.01; 0.02 |
+| Writes/s | 3,800; 4,155 | 3,811; 4,128 |
+| Packets sent per second | 6,844; 7,391 | 6,223; 6,753 |
+| MB/s sent | 4.5; 4.9 | 4.5; 4.8 |
+
+| CPU µs per write | Shards | Compiler | WAL | Streams | Collector | Tiering | The rest | All |
+|---|---|---|---|---|---|---|---|---|
+| Before the loss | 94 | 23 | 20 | 12 | 5.5 | 3.3 | 7 | 165 |
+| After it | 90 | 37 | 16 | 12 | 13 | 3.1 | 21 | 192 |
+
+A write costs three times what it does on 60 servers, probably because a server sends 1.8 packets per write instead of 0.5.
+
+| Phase, in seconds | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| Joining | 8.4 | 10.2 | 16.5 | A slower machine: 0.47 cores were stolen, against 0.01 |
+| Table creation, sampled every 5 s | 9.3 | 15 | 15.4 | A slower machine: 0.46 stolen, against 0.09 |
+| Failover, sampled every 5 s | 8.4 | 13.2 | 13.4 | Not separable from the handovers of slow nodes. The slowest request then took 2.2 s, as without a fault. |
+| Repair, from the first rebuild, on 387 machines | 109 | 138 | 156 | A slower machine: 0.49 stolen, against 0.18. It filled only 9 indexes, against 23. All mostly waited for the blob store. |
+| Each server's longest wait for publication, during the load | 177 | 187 | 226 | A fault: all waited for the upload of a commit marker. |
+| Readers after the load | Under 5 | Under 5 | 44.5 | The first generator, which also runs the checks. It waited, with 2.7 of 4 cores idle. |
+
+**What stands in the way.** For requests it is the network: half of a server's computing is the tunnel's and the kernel's, and most of a slow request's time before the repair is on the wire. For history and the repair it was coordination, while the servers had half a core idle.
+
 ## Sixty machines, release 0.4.0
 
 The profile `memory` of [the fleet scripts](../docs/reference/fleet-benchmark.md), with `shards.pinned=false`: 60 servers and 64 generators of 4 cores, MinIO with fsync on 20 machines, and 60 million keys. The controller's leader was cut off at 45 s, and repaired from 67 s.
