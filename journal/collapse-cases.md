@@ -19,7 +19,7 @@ The [earlier run](send-window.md#results) of the second loss failed no request. 
 | Of 60 buckets, those with three voters again | 0 | 10 | 15 | 17 | 40 | 60 |
 
 The controller and the leaders added all learners within a second. A learner votes once it has the untiered log, here about 250 kB per bucket. Each shard sends those logs in turns of 16 KiB, one at a time, and on the saturated cores a turn took about 25 ms.
-So most learners finish together, at the end. That run had 2 s to spare before the second kill, and lost no majority. The failed run had about twice the machine's load, and a repair that is a third slower saves hardly any bucket by then. That run itself was not repeated.
+So most learners finish together, at the end. That run had 2 s to spare before the second kill, and lost no majority. A repair that takes half as long again has saved under a third of the buckets by then, and one on cores as starved as the failed run's would save fewer. That is an inference, since the failure itself did not recur.
 
 **The window is inherent.** Until the third voter has the log, two of three replicas are gone, and only waiting keeps the acknowledged writes safe. The buckets return with either node, which `CollapseScenarioTest` checks.
 Sending one learner's log after the other would halve the mean duration of the copy. It was not built: with the default `repair.delay` of 10 minutes, it would shorten the window from 607 to 604 s.

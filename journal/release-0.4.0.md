@@ -17,7 +17,10 @@ A developer (a model) ran these on 6 cores of a shared machine with 32, at load 
 
 **The HTTP failures are the client's.** It draws one of the three nodes for each request, and never asks `/ready`. A starting node holds requests until it can serve them, which outlasted that client's timeout of 3 s. One request ended early with an unknown outcome, during a stop, as the [known reset](bugs/graceful-stop-resets-connections.md) would cause.
 
-**The short timeouts met saturated cores.** The six cores were under 1% idle, and each node's threads waited for a core 2.6 times as long as they ran. The two longest stalls, of 3.7 and 1.5 s, were queues on a node whose JVM was 15 s old, when it took over half of a stopping node's buckets.
+**The short timeouts met saturated cores.** The six cores were under 1% idle, and each node's threads waited for a core 2.6 times as long as they ran. The two longest stalls, of 3.7 and 1.5 s, were queues on a node whose JVM was under 20 s old, when it took over half of a stopping node's buckets.
+
+**A graceful stop is not free, though.** With the benchmark alone on those cores, nine of ten stops delayed their slowest request by 0.4 to 0.8 s, and none failed one. The starts delayed none by over 0.15 s. The nodes' traces showed either no slow request, or every stage slow at once on the surviving nodes.
+The simulator, which has no CPU limit, keeps a stop under 0.3 s. The rest was not isolated, so a timeout below a second can expire during a rolling restart on busy machines.
 
 ## The data of killed releases
 
@@ -38,3 +41,8 @@ Each time, the audit of all 206 buckets found no difference.
 - [A node with an old disk got new formats during a finalization](bugs/old-disk-during-finalization.md).
 - The [lost majorities in a second loss](collapse-cases.md#on-real-processes) are no bug.
 - The simulator's cancellation of a drain could overtake the drain, which then stayed. A drain now carries the metadata version, as the real client's does. `FaultScheduleTest` failed with 5 of 8 seeds before.
+
+## The README and the archive
+
+From a fresh clone of `d7725d98c`, `bin/lodestar demo` found no violation and failed no request, and `bin/release` wrote the archive. All 1,558 relative links of its documents resolve.
+Outside the checkout, the archive ran `workloads/memory.yaml` for 20 s at 10,000 writes/s with 200,000 keys. It had no failed request and no violation, and missed the latency limits on these shared cores.
