@@ -6,12 +6,15 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the repetition of a write from another write that reuses its idempotency key. */
 public final class WriteFingerprints {
@@ -126,7 +129,39 @@ public final class WriteFingerprints {
           Float.floatToIntBits((float) Double.longBitsToDouble(Bytes.getLong(array, offset))));
     } else if (!(firstType.widensTo(type) || type.widensTo(firstType))
         || !Cells.convert(type, array, offset, firstType, output)) {
-      output.writeBytes(array, offset, Cells.getLength(type, array, offset));
+      int length = Cells.getLength(type, array, offset);
+      byte[] firstCell =
+          type.equals(firstType) ? null : findEqualCell(type, array, offset, firstType);
+      if (firstCell == null) {
+        output.writeBytes(array, offset, length);
+      } else {
+        output.writeBytes(firstCell);
+      }
     }
+  }
+
+  /**
+   * Returns the cell of {@code firstType} that a caller gets for the same value, or null unless
+   * that converts back exactly. A name can pass to a column of any type.
+   */
+  private static byte @Nullable [] findEqualCell(
+      DataType type, byte[] array, int offset, DataType firstType) {
+    try {
+      byte[] firstCell = encodeValue(Cells.read(type, array, offset), firstType);
+      byte[] cell = encodeValue(Cells.read(firstType, firstCell, 0), type);
+      int endOffset = offset + Cells.getLength(type, array, offset);
+      return Arrays.equals(cell, 0, cell.length, array, offset, endOffset) ? firstCell : null;
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  /** In JSON, one text can be a string, a date, a UUID or the like. */
+  private static byte[] encodeValue(Object value, DataType type) {
+    var column = new Column("value", type, /* nullable= */ true);
+    boolean isText = !(value instanceof Number) && !type.isNested();
+    var cell = new ByteWriter();
+    Cells.write(column, isText ? Values.parse(column, Values.format(value)) : value, cell);
+    return cell.toByteArray();
   }
 }
