@@ -41,7 +41,14 @@ The next one is due R + D/4 after the first later change. So an idle table costs
 The first design wrote a base every D/4. With R = 90 days, that would keep 360 copies of the table. Instead a base is written *in the past*, at the end of the segments that have left the retention, and the ordinary expiry then verifies it and moves there.
 Each segment records a cluster age, so a wall clock still cannot expire anything early. A segment spans at most D/2, and a collection gets D/4, hence the least D of ten plan lifetimes.
 
-Each commit lists all segments, about 2R/D to 4R/D of them by that rule. With D = 1 day and R = 7 years that is 5,000 or more, so the default D grows beyond R = 90 days.
+`ErasurePolicyTest` runs the policies with the default D and one commit an hour, until six days after the first expiry:
+
+| R | Longest stay in the head after R | Rounds of bases in the past | Most segments |
+|---|---|---|---|
+| 8 days | 11.3 hours | 9 | 24 |
+| 90 days | 11.6 hours | 14 | 186 |
+
+Each commit lists all segments, about 2R/D of them. With D = 1 day and R = 7 years that would be 5,000, so the default D grows beyond R = 90 days.
 Trimming the oldest segment instead would keep the layout, but needs an age for each offset within it, and I found no compact way to store those.
 
 ## Dropped columns
@@ -70,10 +77,11 @@ The status stores no earlier result. Remembering the best one would keep it from
 The simulator's seeds from 80,000,000 on add random faults, and search all files for each status that they fetch.
 
 The first version of the scripted tests missed four of eleven mutations: symbols that reach peers, a shared index file, a rebuilt index, and an expiry by the wall clock alone.
+The last one survived because of a bug. Expiry looks only at a bucket's oldest base. If that was committed after the changes of a base in the past, it blocked that one, which was then written again at every poll. A base in the past now lowers the ages of the earlier ones.
 
 ## What remains
 
 - A node that is paused during an upload for longer than the retention and a collection can add an old file afterwards. The status misses it until the next collection has deleted it.
 - The status trusts cluster time. It reports no time after a collection whose clock was ahead, but only until the true time has passed that one.
-- The cost of a sweep was not measured on a large index or WAL. The copy of a WAL scans each group's moved entries again for each MiB.
+- The cost of a sweep was not measured on a large index or WAL.
 - Any rebuild of one bucket rewrites all of the table's buckets on that shard.

@@ -26,7 +26,11 @@ final class SharedGroupLog implements GroupLog {
   /** Counts removals of a suffix, which invalidate the reads in progress. */
   private int truncationCount;
 
-  private boolean dropped;
+  // No entry before that index is in that segment. An erasure moves whole WALs, in many steps.
+private int movingSequence;
+private long firstUnmovedIndex;
+
+private boolean dropped;
 
   SharedGroupLog(
       GroupState state, SegmentLog log, EntryCache cache, EntryReader reader, Witness witness) {
@@ -269,10 +273,12 @@ final class SharedGroupLog implements GroupLog {
    * size, or 0 if the group has no entry there, in which case {@code callback} never runs.
    */
   int moveEntries(int segmentSequence, int maxBytes, Runnable callback) {
-    long fromIndex = state.startIndex + 1;
-    while (fromIndex <= state.lastMovedIndex && !isInSegment(fromIndex, segmentSequence)) {
-      fromIndex++;
-    }
+    long fromIndex = Math.max(state.startIndex + 1, segmentSequence == movingSequence ? firstUnmovedIndex : 0);
+while (fromIndex <= state.lastMovedIndex && !isInSegment(fromIndex, segmentSequence)) {
+fromIndex++;
+}
+movingSequence = segmentSequence;
+firstUnmovedIndex = fromIndex;
     long endIndex = fromIndex;
     int byteCount = 0;
     while (byteCount < maxBytes && isInSegment(endIndex, segmentSequence)) {
