@@ -1,32 +1,37 @@
 package io.lodestar.history;
 
-import io.lodestar.history.metadata.Base;
-import io.lodestar.history.maintenance.BaseTask;
-import java.time.Duration;
-import io.lodestar.history.maintenance.ErasurePolicy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.BaseTask;
+import io.lodestar.history.maintenance.ErasurePolicy;
+import io.lodestar.history.maintenance.PastBaseTask;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.Segment;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import io.lodestar.history.blob.MemoryFileIO;
-import io.lodestar.history.maintenance.PastBaseTask;
-import io.lodestar.history.metadata.Segment;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 /** The bases that let changes expire within the default erasure time of one day. */
 class ErasurePolicyTest {
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
   private static final int RETENTION_DAYS = Integer.getInteger("retentionDays", 8);
 
   private final TestTable table =
-      new TestTable(new MemoryFileIO().openStore(), 2, 1, Map.of(Retention.OPTION, RETENTION_DAYS + "d"));
+      new TestTable(
+          new MemoryFileIO().openStore(), 2, 1, Map.of(Retention.OPTION, RETENTION_DAYS + "d"));
   private final Retention retention = Retention.of(table.info);
 
   @Test
   void changesLeaveHistoryWithinThreeQuartersOfTheErasureTime() throws IOException {
     // Only the retention then causes ordinary bases.
-    table.options = new HistoryOptions(Duration.ofHours(1), Duration.ofHours(1), 1 << 20, Duration.ofDays(1000), 1_000_000);
+    table.options =
+        new HistoryOptions(
+            Duration.ofHours(1), Duration.ofHours(1), 1 << 20, Duration.ofDays(1000), 1_000_000);
     int roundCount = 0;
     long maxDelayMicros = 0;
     int maxSegmentCount = 0;
@@ -36,7 +41,9 @@ class ErasurePolicyTest {
       roundCount += writePastBases() ? 1 : 0;
       table.runMaintenance();
       List<Segment> segments = table.getHead().segments();
-      maxDelayMicros = Math.max(maxDelayMicros, getCutoff().timestampMicros() - segments.getFirst().minTimestamp());
+      maxDelayMicros =
+          Math.max(
+              maxDelayMicros, getCutoff().timestampMicros() - segments.getFirst().minTimestamp());
       maxSegmentCount = Math.max(maxSegmentCount, segments.size());
     }
     assertThat(maxDelayMicros).isBetween(0L, 18 * HOUR_MICROS);
@@ -60,13 +67,15 @@ class ErasurePolicyTest {
     assertThat(writePastBases()).isTrue();
     table.expireHistory();
 
-    assertThat(slowBases.getFirst().endOffset()).isBetween(1L, table.getHead().tiered().offsets()[0] - 1);
+    assertThat(slowBases.getFirst().endOffset())
+        .isBetween(1L, table.getHead().tiered().offsets()[0] - 1);
     assertThat(table.getHead().segments()).isEmpty();
     table.verifyHistory(table.openIndex());
   }
 
   private boolean writePastBases() throws IOException {
-    List<List<Base>> tasks = ErasurePolicy.selectBases(table.store, table.getHead(), retention, getCutoff(), 10);
+    List<List<Base>> tasks =
+        ErasurePolicy.selectBases(table.store, table.getHead(), retention, getCutoff(), 10);
     for (List<Base> targets : tasks) {
       var task = new PastBaseTask(table.info, table.getHead().sequence(), targets, 1 << 20);
       table.commitUpdate(new HistoryUpdate.InsertBases(table.runTask(task).bases()));

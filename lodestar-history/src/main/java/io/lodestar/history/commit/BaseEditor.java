@@ -82,8 +82,13 @@ final class BaseEditor {
       if (base.endOffset() >= earliestOffsets[bucket]) {
         List<Base> bases = edits.computeIfAbsent(bucket, this::readBases);
         bases.removeIf(other -> other.endOffset() == base.endOffset());
-// Expiry waits for the oldest base, which may have been committed after this one's changes.
-bases.replaceAll(other -> other.endOffset() < base.endOffset() && other.clusterAgeMicros() > base.clusterAgeMicros() ? other.withCommit(other.sequence(), base.clusterAgeMicros()) : other);
+        // Expiry waits for the oldest base, which may have been committed after this one's changes.
+        bases.replaceAll(
+            other ->
+                other.endOffset() < base.endOffset()
+                        && other.clusterAgeMicros() > base.clusterAgeMicros()
+                    ? other.withCommit(other.sequence(), base.clusterAgeMicros())
+                    : other);
         bases.add(base.withCommit(parent.sequence() + 1, base.clusterAgeMicros()));
         bases.sort(Comparator.comparingLong(Base::endOffset));
         summaries.set(bucket, summarizeBases(bases, summaries.get(bucket).createdMicros()));

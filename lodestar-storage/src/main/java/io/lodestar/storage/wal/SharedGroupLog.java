@@ -27,10 +27,10 @@ final class SharedGroupLog implements GroupLog {
   private int truncationCount;
 
   // No entry before that index is in that segment. An erasure moves whole WALs, in many steps.
-private int movingSequence;
-private long firstUnmovedIndex;
+  private int movingSequence;
+  private long firstUnmovedIndex;
 
-private boolean dropped;
+  private boolean dropped;
 
   SharedGroupLog(
       GroupState state, SegmentLog log, EntryCache cache, EntryReader reader, Witness witness) {
@@ -273,12 +273,13 @@ private boolean dropped;
    * size, or 0 if the group has no entry there, in which case {@code callback} never runs.
    */
   int moveEntries(int segmentSequence, int maxBytes, Runnable callback) {
-    long fromIndex = Math.max(state.startIndex + 1, segmentSequence == movingSequence ? firstUnmovedIndex : 0);
-while (fromIndex <= state.lastMovedIndex && !isInSegment(fromIndex, segmentSequence)) {
-fromIndex++;
-}
-movingSequence = segmentSequence;
-firstUnmovedIndex = fromIndex;
+    long fromIndex =
+        Math.max(state.startIndex + 1, segmentSequence == movingSequence ? firstUnmovedIndex : 0);
+    while (fromIndex <= state.lastMovedIndex && !isInSegment(fromIndex, segmentSequence)) {
+      fromIndex++;
+    }
+    movingSequence = segmentSequence;
+    firstUnmovedIndex = fromIndex;
     long endIndex = fromIndex;
     int byteCount = 0;
     while (byteCount < maxBytes && isInSegment(endIndex, segmentSequence)) {

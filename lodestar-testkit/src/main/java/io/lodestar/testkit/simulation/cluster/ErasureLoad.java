@@ -10,10 +10,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
 import io.lodestar.client.Assignment;
 import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.Transaction;
+import io.lodestar.client.TransactionResult;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.ErasureStatus;
@@ -81,6 +84,7 @@ public final class ErasureLoad {
   private final Simulation simulation;
   private final SplittableRandom random;
   private final ValueSearcher searcher;
+  private final Lodestar client;
   private final Table table;
   private final Admin admin;
 
@@ -97,6 +101,10 @@ public final class ErasureLoad {
 
   private final BitSet phones = new BitSet();
   private final List<AppliedWrite> appliedWrites = new ArrayList<>();
+
+  /** Not null once each write shares a transaction with one to this table. */
+  private @Nullable Table auditTrail;
+
   private int employer;
   private int insertCount;
   private int pendingCount;
@@ -113,7 +121,8 @@ public final class ErasureLoad {
         TableSpec.of(TABLE_NAME, Schema.parse(COLUMNS, "email"))
             .withBucketCount(bucketCount)
             .withOptions(options);
-    table = await(cluster.startClient(SimulatedCluster.TIMEOUT).client().createTableAsync(spec));
+    client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+    table = await(client.createTableAsync(spec));
     cluster.awaitHealthy();
   }
 
@@ -127,6 +136,14 @@ public final class ErasureLoad {
       insertRow();
     }
     waitForResults();
+  }
+
+  /** Makes the later writes part of transactions, whose prepares are in the buckets' states. */
+  public void enableTransactions() {
+    TableSpec spec =
+        TableSpec.of("audit_trail", Schema.parse("id BIGINT", "id")).withBucketCount(2);
+    auditTrail = await(client.createTableAsync(spec));
+    cluster.awaitHealthy();
   }
 
   /** Inserts, updates and deletes rows until {@link #stopWrites}. */
@@ -393,7 +410,7 @@ public final class ErasureLoad {
     writeUntilAnswered(write)
         .thenAccept(
             result -> {
-              if (result instanceof WriteResult.Applied applied) {
+              if (result.orElse(null) instanceof WriteResult.Applied applied) {
                 appliedWrites.add(
                     new AppliedWrite(applied.bucket(), applied.offset(), startMicros));
               }
@@ -410,15 +427,32 @@ public final class ErasureLoad {
   }
 
   /** Every write is idempotent, so one without a result is repeated. */
-  private CompletableFuture<WriteResult> writeUntilAnswered(Write write) {
-    return table
-        .writeAsync(write)
+  private CompletableFuture<Optional<WriteResult>> writeUntilAnswered(Write write) {
+    return sendWrite(write)
         .exceptionallyCompose(
             failure -> {
               RecordingClient.checkFailure(
                   simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
               return writeUntilAnswered(write);
             });
+  }
+
+  /** Completes with nothing if a transaction has not applied. */
+  private CompletableFuture<Optional<WriteResult>> sendWrite(Write write) {
+    if (auditTrail == null) {
+      return table.writeAsync(write).thenApply(Optional::of);
+    }
+    Transaction transaction =
+        new Transaction()
+            .addWrite(table, write)
+            .addWrite(auditTrail, Write.upsert(Row.of("id", random.nextLong())));
+    return client
+        .commitTransactionAsync(transaction)
+        .thenApply(
+            result ->
+                result instanceof TransactionResult.Applied applied
+                    ? Optional.of(applied.results().getFirst())
+                    : Optional.empty());
   }
 
   private int createValue() {

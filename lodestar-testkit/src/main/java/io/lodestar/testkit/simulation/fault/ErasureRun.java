@@ -26,6 +26,8 @@ final class ErasureRun {
   static final long FIRST_SEED = 80_000_000;
   static final long END_SEED = 90_000_000;
 
+  private static final long FIRST_TRANSACTION_SEED = 81_000_000;
+
   private static final Logger logger = LoggerFactory.getLogger(ErasureRun.class);
   private static final Duration ERASURE_TIME = Duration.ofSeconds(24);
   private static final RandomLoad.Shape SHAPE =
@@ -66,6 +68,10 @@ final class ErasureRun {
                 ERASURE_TIME.toSeconds() + "s"));
     try {
       people.insertRows(RandomRun.pick(random, 40, 40, 700));
+      // No random draw decides this, so the earlier seeds keep their schedules.
+      if (seed >= FIRST_TRANSACTION_SEED && seed % 2 == 1) {
+        people.enableTransactions();
+      }
       people.startWrites(Duration.ofMillis(RandomRun.pick(random, 50, 300, 2000)));
       people.deleteOldestRows();
       simulation.runFor(retention.minusSeconds(1));
