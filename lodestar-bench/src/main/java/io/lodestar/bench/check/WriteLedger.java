@@ -107,8 +107,16 @@ public final class WriteLedger {
               .formatted(range, -surplusCount));
       return;
     }
-    List<Candidate> candidates =
-        unknownWriteCounts.isEmpty() ? List.of() : readCandidates(window, endOffset);
+    List<Candidate> candidates;
+    try {
+      candidates = unknownWriteCounts.isEmpty() ? List.of() : readCandidates(window, endOffset);
+    } catch (RuntimeException e) {
+      if (!hasExpired(window)) {
+        throw e;
+      }
+      checker.addUncheckedResult();
+      return;
+    }
     remainingSearchSteps = MAX_SEARCH_STEPS;
     if (selectCandidates(candidates, window.surplus())) {
       return;
@@ -123,6 +131,14 @@ public final class WriteLedger {
     }
   }
 
+  private boolean hasExpired(Window window) {
+    return store.getBucketOffsets().get(window.bucket()).earliestOffset() > getStartOffset(window);
+  }
+
+  private long getStartOffset(Window window) {
+    return (long) window.index() << checker.windowBits;
+  }
+
   /**
    * Returns the window's changes that match an unknown write. A match by write id is certain and
    * comes first; a delete or an increment has none, and may instead be an acknowledged one.
@@ -130,7 +146,7 @@ public final class WriteLedger {
   private List<Candidate> readCandidates(Window window, long bucketEndOffset)
       throws InterruptedException {
     TableModel table = checker.table;
-    long startOffset = (long) window.index() << checker.windowBits;
+    long startOffset = getStartOffset(window);
     long endOffset = Math.min(bucketEndOffset, startOffset + checker.getWindowSize());
     int[] keyColumns = IntStream.range(0, table.getDefinition().keyColumnCount()).toArray();
     Deque<Candidate> candidates = new ArrayDeque<>();

@@ -1,9 +1,11 @@
 package io.lodestar.bench.check;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.lodestar.bench.generator.TableModel;
+import io.lodestar.bench.store.BucketOffsets;
 import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
 import io.lodestar.bench.store.Digests;
@@ -26,6 +28,19 @@ class WriteLedgerTest {
   private final Violations violations = new Violations();
   private final TableChecker checker = new TableChecker(workload, table, null, violations);
   private final List<Change> changes = new ArrayList<>();
+  private long earliestOffset;
+
+  @Test
+  void countsExpiredWindowAsUncheckedAndChecksTheNext() throws Exception {
+    appendUndecidableWindow(createIncrement(0));
+    appendChange(createIncrement(100));
+    earliestOffset = WINDOW_SIZE;
+
+    Violations.Summary summary = reconcileWrites();
+
+    assertThat(summary.counts()).isEqualTo(Map.of(Promise.P5, 1L));
+    assertThat(summary.uncheckedCount()).isEqualTo(1);
+  }
 
   @Test
   void acceptsUnknownIncrementsAfterSearchReachesStepLimit() throws Exception {
@@ -158,6 +173,9 @@ class WriteLedgerTest {
         Reflection.newProxy(
             StoreTable.class,
             (_, method, arguments) -> {
+              if (method.getName().equals("getBucketOffsets")) {
+                return List.of(new BucketOffsets(earliestOffset, changes.size(), changes.size()));
+              }
               assertThat(method.getName()).isEqualTo("openStream");
               return openStream((Long) ((Map<?, ?>) arguments[0]).get(0));
             });
@@ -167,6 +185,7 @@ class WriteLedgerTest {
   }
 
   private ChangeStream openStream(long startOffset) {
+    checkState(startOffset >= earliestOffset, "startOffset=%s has expired", startOffset);
     return new ChangeStream() {
       @Override
       public void pollChanges(Duration timeout, Consumer<Change> consumer) {
