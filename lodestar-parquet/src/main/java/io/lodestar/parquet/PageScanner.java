@@ -46,8 +46,8 @@ final class PageScanner implements Closeable {
   private final GroupPrefetcher prefetcher;
   private final List<ChunkReader> readers = new ArrayList<>();
 
-  /** The selected nested fields, by index. */
-  private final Int2ObjectMap<NestedAssembler> assemblers = new Int2ObjectOpenHashMap<>();
+  /** By field, null unless it is nested and selected. */
+  private @Nullable NestedAssembler[] assemblers = new NestedAssembler[0];
 
   private @Nullable CompletableFuture<FileFooter> firstFooter;
   private @Nullable FileFooter footer;
@@ -159,7 +159,7 @@ final class PageScanner implements Closeable {
 
   /** Returns the current page of {@link FileLayout#OFFSET} or of a selected field. */
   ColumnVector readField(int field) throws IOException {
-    NestedAssembler assembler = assemblers.get(field);
+    NestedAssembler assembler = assemblers[field];
     return assembler == null
         ? readers.get(field).readPage(pageStartRow)
         : assembler.readPage(readers.get(FileLayout.OFFSET_INDEX).getPageIndex());
@@ -167,7 +167,7 @@ final class PageScanner implements Closeable {
 
   /** Like {@link #readField}, with {@link ChunkReader#readDensePage}. */
   ColumnVector readDenseField(int field) throws IOException {
-    NestedAssembler assembler = assemblers.get(field);
+    NestedAssembler assembler = assemblers[field];
     return assembler == null
         ? readers.get(field).readDensePage(pageStartRow)
         : assembler.readDensePage(readers.get(FileLayout.OFFSET_INDEX).getPageIndex());
@@ -215,7 +215,7 @@ final class PageScanner implements Closeable {
       fields.set(FileLayout.OFFSET_INDEX);
       readers.clear();
       newLayout.getLeaves().forEach(leaf -> readers.add(new ChunkReader(leaf, decompressor)));
-      assemblers.clear();
+      assemblers = new NestedAssembler[readers.size()];
       newLayout.forEachNestedField(this::selectLeaves);
       prefetcher.setSelection(newLayout, fields, selector::isGroupSelected);
     }
@@ -226,7 +226,7 @@ final class PageScanner implements Closeable {
     if (fields.get(field)) {
       int endLeaf = field + type.countLeaves();
       fields.set(field, endLeaf);
-      assemblers.put(field, new NestedAssembler(type, readers.subList(field, endLeaf)));
+      assemblers[field] = new NestedAssembler(type, readers.subList(field, endLeaf));
     }
   }
 
@@ -250,8 +250,11 @@ final class PageScanner implements Closeable {
       if (field != FileLayout.OFFSET_INDEX) {
         readers.get(field).trimPageBuffers(retention);
       }
+      NestedAssembler assembler = assemblers[field];
+      if (assembler != null) {
+        assembler.discardPage(retention);
+      }
     }
-    assemblers.values().forEach(assembler -> assembler.discardPage(retention));
   }
 
   private void beginRun(FileFooter.Group group) throws IOException {

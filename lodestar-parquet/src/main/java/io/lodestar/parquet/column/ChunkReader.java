@@ -85,7 +85,7 @@ public final class ChunkReader {
 
   /** Returns the page that holds {@code row}. The result is valid until the next call. */
   public ColumnVector readPage(int row) throws IOException {
-    seekToPage(row, Integer.MAX_VALUE);
+    seekToRow(row);
     if (!isIndexedByRow) {
       vector.indexByRow();
       isIndexedByRow = true;
@@ -98,7 +98,7 @@ public final class ChunkReader {
    * cannot be used for the same page.
    */
   public ColumnVector readDensePage(int row) throws IOException {
-    seekToPage(row, Integer.MAX_VALUE);
+    seekToRow(row);
     checkState(
         !isIndexedByRow || valueCount == 0 || valueCount == pageEndRow - pageStartRow,
         "the page was already read by row");
@@ -162,6 +162,12 @@ public final class ChunkReader {
 
   private long getPageBufferBytes() {
     return body.getArray().length + (long) Long.BYTES * vector.values.length;
+  }
+
+  private void seekToRow(int row) throws IOException {
+    if (row < pageStartRow || row >= pageEndRow) {
+      seekToPage(row, Integer.MAX_VALUE);
+    }
   }
 
   /** Decodes the first page that holds {@code row} or has {@code pageIndex}. */
