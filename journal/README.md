@@ -125,6 +125,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [History metadata: segments, markers and stamps](history-metadata.md)
 - [Tiering from memory](tiering-buffer.md)
 - [Writing and reading Parquet](parquet-writer.md)
+- [Arrays, maps and rows](nested-types.md)
 - [Compaction and bases of small buckets](compaction.md)
 - [When a bucket gets a new base](base-policy.md)
 - [Recovering from a damaged base](damaged-bases.md)

@@ -74,3 +74,6 @@ Spark analyzes each DataFrame when it is created, so a rule of the analyzer sees
 A plan normalization rule sees the whole query at once, but runs before the lookup of cached plans, and `cache()` would have missed after every commit. The optimizer treats subqueries separately, so the query's `QueryPlanningTracker` is the key of its cut.
 
 This also replaced the older way in which a DataFrame followed new commits, which replayed them on the bases of its creation and failed once those were collected.
+
+An independent check found that `cache()` split transactions: Spark substitutes a cached table in any query, at its old cut, and the other tables were bound to the newest. Such a query is now refused.
+Binding the others to the cache's cut would have returned old rows of tables that nobody cached.

@@ -152,6 +152,26 @@ class SqlIT {
   }
 
   @Test
+  void streamingAggregateMaintainsAnArray() throws Exception {
+    Table lines = cluster.createTable("cart_lines", "cart INT, sku STRING", "cart", "sku");
+    cluster.createTable("cart_items", "cart INT, items ARRAY<ROW<sku STRING>>", "cart");
+    lines.upsertRow(Row.of("cart", 1).withValue("sku", "milk"));
+    TableResult job =
+        cluster
+            .createEnvironment(FlinkCluster.CHECKPOINTS)
+            .executeSql(
+                "INSERT INTO cart_items SELECT cart, ARRAY_AGG(ROW(sku)) FROM cart_lines GROUP BY cart");
+    Row cart = Row.of("cart", 1);
+    cluster.waitForRows(
+        "cart_items", Set.of(cart.withValue("items", List.of(Map.of("sku", "milk")))));
+    lines.upsertRow(cart.withValue("sku", "tea"));
+    lines.deleteRow(cart.withValue("sku", "milk"));
+    cluster.waitForRows(
+        "cart_items", Set.of(cart.withValue("items", List.of(Map.of("sku", "tea")))));
+    job.getJobClient().orElseThrow().cancel().get();
+  }
+
+  @Test
   void startsChangesAtSnapshotEarliestOrTimeAndReadsRowsAsOfTime() throws Exception {
     Table table = cluster.createTable("starts", "id INT, ignored STRING, stock BIGINT", "id");
     table.upsertRow(Row.of("id", 1).withValue("stock", 10));

@@ -9,8 +9,6 @@ import io.lodestar.parquet.column.ChunkInfo;
 import io.lodestar.parquet.column.ChunkReader;
 import io.lodestar.parquet.column.ColumnVector;
 import io.lodestar.parquet.column.NestedAssembler;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

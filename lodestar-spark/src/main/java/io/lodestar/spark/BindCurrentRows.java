@@ -15,6 +15,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.View;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.types.StructField;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ import scala.Option;
  * of a join when it is created.
  */
 final class BindCurrentRows extends Rule<LogicalPlan> {
-  private static final String CUT_PROPERTY = "lodestar.cut";
+  static final String CUT_PROPERTY = "lodestar.cut";
   private static final String UUID_PROPERTY = "lodestar.table-uuid";
 
   /** The tables that one query has bound in one catalog. */
@@ -37,8 +38,14 @@ final class BindCurrentRows extends Rule<LogicalPlan> {
     @Nullable String cutId;
   }
 
+  private record QueryState(Map<String, Binding> bindingsByCatalog, CachedRowsCheck cachedRows) {
+    QueryState() {
+      this(new HashMap<>(), new CachedRowsCheck());
+    }
+  }
+
   /** Subqueries are optimized separately, but with the tracker of their query. */
-  private static final Map<QueryPlanningTracker, Map<String, Binding>> BINDINGS_BY_QUERY =
+  private static final Map<QueryPlanningTracker, QueryState> STATES_BY_QUERY =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private final SparkSession session;
@@ -50,21 +57,27 @@ final class BindCurrentRows extends Rule<LogicalPlan> {
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
     Option<QueryPlanningTracker> tracker = QueryPlanningTracker.get();
-    Map<String, Binding> bindingsByCatalog =
+    QueryState state =
         tracker.isEmpty()
-            ? new HashMap<>()
-            : BINDINGS_BY_QUERY.computeIfAbsent(tracker.get(), unused -> new HashMap<>());
-    return plan.transformUp(
-        ViewQueries.toPartialFunction(operator -> bindOperator(operator, bindingsByCatalog)));
+            ? new QueryState()
+            : STATES_BY_QUERY.computeIfAbsent(tracker.get(), unused -> new QueryState());
+    LogicalPlan boundPlan =
+        plan.transformUp(ViewQueries.toPartialFunction(operator -> bindOperator(operator, state)));
+    state.cachedRows().checkSingleCut();
+    return boundPlan;
   }
 
-  private LogicalPlan bindOperator(LogicalPlan plan, Map<String, Binding> bindingsByCatalog) {
+  private LogicalPlan bindOperator(LogicalPlan plan, QueryState state) {
+    if (plan instanceof InMemoryRelation cache) {
+      state.cachedRows().addCache(cache);
+    }
     if (!(plan instanceof DataSourceV2Relation relation
         && relation.table() instanceof RowsTable rows)) {
       return plan;
     }
     var catalog = (LodestarCatalog) relation.catalog().get();
-    Binding binding = bindingsByCatalog.computeIfAbsent(catalog.name(), unused -> new Binding());
+    Binding binding =
+        state.bindingsByCatalog().computeIfAbsent(catalog.name(), unused -> new Binding());
     View view;
     try {
       view = bindView(catalog, relation.identifier().get(), binding);
@@ -72,6 +85,9 @@ final class BindCurrentRows extends Rule<LogicalPlan> {
       throw new IllegalStateException(rows.name() + " was dropped or renamed", e);
     }
     checkCompatible(rows.view(), view);
+    if (binding.cutId != null) {
+      state.cachedRows().addNewCut();
+    }
     LogicalPlan query = ViewQueries.expandView(session, relation, view);
     // The optimizer has passed the batch that removes aliases.
     return EliminateSubqueryAliases.apply(

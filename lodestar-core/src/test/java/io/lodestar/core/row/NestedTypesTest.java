@@ -9,6 +9,8 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.json.JsonValues;
+import io.lodestar.core.protocol.OperationReader;
+import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Limits;
@@ -124,6 +126,33 @@ class NestedTypesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new JsonRequestParser(SCHEMA).parseOperation(json, 0, json.length))
         .withMessageContaining(message);
+  }
+
+  @Test
+  void serverRefusesComparisonsThatNoClientEncodes() {
+    int column = SCHEMA.getColumnIndex("counts");
+    byte[] cell = encodeCell(SCHEMA.getColumn(column), Map.of());
+    var guarded = new ByteWriter();
+    OperationWriter.writeDelete(
+        guarded,
+        new RowBuilder(SCHEMA).set("id", 1),
+        List.of(new Comparison(column, Comparison.Operator.EQUAL, cell)));
+    var maximum = new ByteWriter();
+    OperationWriter.writeUpdate(
+        maximum, new RowBuilder(SCHEMA).set("id", 1).set(column, Map.of()), null, List.of());
+    int actionOffset = maximum.getLength() - cell.length - 1;
+    assertThat(maximum.getArray()[actionOffset]).isEqualTo((byte) OperationWriter.SET);
+    maximum.getArray()[actionOffset] = OperationWriter.MAX;
+    for (ByteWriter operation : List.of(guarded, maximum)) {
+      var reader = new OperationReader(SCHEMA);
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> {
+                reader.wrap(operation.getArray(), 0, operation.getLength());
+                reader.next();
+              })
+          .withMessageContaining("cannot be compared");
+    }
   }
 
   @Test

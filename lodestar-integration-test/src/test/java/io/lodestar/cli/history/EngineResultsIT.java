@@ -446,9 +446,39 @@ class EngineResultsIT {
       assertThat(sumUnits("spark.table('lodestar.default.`carts@cut=%d`')".formatted(cutId)))
           .isEqualTo(cartCount);
       assertFails("catalog.scan_rows('carts', cut=7)", "no cut has the id 7");
+      checkCachedRows(join, cutId);
     } finally {
       isDone.set(true);
       load.get();
+    }
+  }
+
+  /** Spark substitutes a cache even in a query that does not name its DataFrame. */
+  private void checkCachedRows(String join, long cutId) throws IOException {
+    String refusal = "cached rows of lodestar.default.shelves";
+    String shelves = "spark.table('lodestar.default.shelves')";
+    String pinned = "spark.table('lodestar.default.`%s@cut=" + cutId + "`')";
+    try {
+      long cachedCount = sumUnits(shelves + ".cache()");
+      assertFails(join, refusal);
+      assertFails(
+          "spark.sql('SELECT units, (SELECT sum(units) FROM lodestar.default.shelves) FROM lodestar.default.carts')",
+          refusal);
+      assertThat(sumUnits(shelves + ".union(" + shelves + ")")).isEqualTo(2 * cachedCount);
+      assertThat(
+              fetchIds(shelves + ".join(spark.table('lodestar.default.items'), 'id').select('id')"))
+          .isNotEmpty();
+      assertThat(
+              sumUnits(
+                  pinned.formatted("shelves")
+                      + ".cache().union("
+                      + pinned.formatted("carts")
+                      + ")"))
+          .isZero();
+      evaluate("spark.catalog.clearCache() or []");
+      assertThat(sumUnits(join + ".cache()")).isZero();
+    } finally {
+      evaluate("spark.catalog.clearCache() or []");
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
@@ -39,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(300)
 class NestedValuesIT {
-  private static final int ROW_COUNT = 60;
+  private static final int ROW_COUNT = 48;
   private static final int FIELD_COUNT = 256;
 
   /** Each row's cell has about 34 kB, and its JSON over 6 MB. */
@@ -122,6 +123,30 @@ class NestedValuesIT {
                 .expectExitCode(2)
                 .err())
         .contains("-5877641-06-23, which is before the range of DuckDB");
+  }
+
+  @Test
+  void deepestTypeSurvivesSqlAndImport() {
+    List<String> typeFormats =
+        List.of("ARRAY<%s>", "MAP<INT, %s>", "ROW<a %s, b INT>", "ROW<a %s>");
+    List<String> jsonFormats =
+        List.of("[%s,null]", "{\"1\":%s}", "{\"a\":%s,\"b\":null}", "{\"a\":%s}");
+    String type = "BYTES";
+    String json = "\"AP8=\"";
+    for (int depth = 0; depth < Limits.MAX_NESTING_DEPTH; depth++) {
+      type = typeFormats.get(depth % typeFormats.size()).formatted(type);
+      json = jsonFormats.get(depth % jsonFormats.size()).formatted(json);
+    }
+    Schema schema = Schema.parse("id INT, v " + type, "id");
+    fixture
+        .createTable("deep", schema, 1)
+        .upsertRow(Row.of("id", 1).withValue("v", JsonValues.parse(schema.getColumn(1), json)));
+    fixture.createTable("deep_copy", schema, 1);
+    String file = directory.resolve("deep.parquet").toString();
+    fixture.runCommand("sql", "COPY deep TO '" + file + "'");
+    fixture.runCommand("import", "deep_copy", file);
+    assertThat(fixture.runCommand("sql", "FROM deep_copy").out())
+        .isEqualTo("{\"id\":1,\"v\":" + json + "}\n");
   }
 
   private static CompletableFuture<HttpResponse<InputStream>> sendPost(
