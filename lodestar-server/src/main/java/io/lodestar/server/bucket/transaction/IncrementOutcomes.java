@@ -26,7 +26,9 @@ final class IncrementOutcomes {
   boolean areAllGuardsSafe() {
     for (SharedIncrement increment : increments.elementSet()) {
       for (SharedIncrement.Guard guard : increment.getGuards()) {
-        if (canYield(guard, increment.getAmount(guard.column()), false)) {
+        // A write erases the cell of a dropped column, and a commit evaluates no guard again.
+        if (!row.getSchema().isDropped(guard.column())
+            && canYield(guard, increment.getAmount(guard.column()), false)) {
           return false;
         }
       }
