@@ -74,30 +74,30 @@ class LargeReplicaBenchmark {
 
     @Override
     public void onRow(RowReader row, int bucket, long version) {
-      finish(lookupLatencies, row.getLong(1) == ~id && (!wasUpdated || row.getLong(2) == 1));
+      finish(/* isLookup= */ true, row.getLong(1) == ~id && (!wasUpdated || row.getLong(2) == 1));
     }
 
     @Override
     public void onNoRow(int bucket) {
-      finish(lookupLatencies, false);
+      finish(/* isLookup= */ true, false);
     }
 
     @Override
     public void onResult(WriteStatus status, int bucket, long offset) {
       isUpdated[id] = true;
-      finish(writeLatencies, true);
+      finish(/* isLookup= */ false, true);
     }
 
     @Override
     public void onFailure(LodestarException failure) {
-      finish(lookupLatencies, false);
+      finish(/* isLookup= */ true, false);
     }
 
-    private void finish(Histogram latencies, boolean isCorrect) {
+    private void finish(boolean isLookup, boolean isCorrect) {
       long latencyNanos = Math.max(0, System.nanoTime() - dueNanos);
-      latencies.recordValue(latencyNanos);
+      (isLookup ? lookupLatencies : writeLatencies).recordValue(latencyNanos);
       long second = (dueNanos - loadStartNanos) / 1_000_000_000;
-      if (latencies == lookupLatencies && second < SECONDS) {
+      if (isLookup && second < SECONDS) {
         slowCounts.addAndGet((int) second, latencyNanos > SLOW_LOOKUP_NANOS ? 1 : 0);
       }
       errorCount.add(isCorrect ? 0 : 1);
