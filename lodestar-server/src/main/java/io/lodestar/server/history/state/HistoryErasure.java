@@ -1,5 +1,6 @@
 package io.lodestar.server.history.state;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 
@@ -13,6 +14,7 @@ import io.lodestar.history.metadata.FileRange;
  * @param erasedMicros the bound as of the last complete collection
  * @param nextMicros the bound once the current collection is complete
  */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record HistoryErasure(long firstMicros, long erasedMicros, long nextMicros) {
   static final HistoryErasure UNKNOWN = new HistoryErasure(0, 0, 0);
   static final HistoryErasure NEW_TABLE = new HistoryErasure(Long.MAX_VALUE, 0, 0);
