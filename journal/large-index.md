@@ -73,6 +73,10 @@ Overlapping the cache misses of a whole batch's searches might save 2 µs, and w
 
 A later profile on a busy machine, at 10 million keys and 61 µs in all, agreed. The shards took 33 µs, of which `io_submit` was 9.6, `epoll` 3.7, the filters 2.0, and finding, copying and decoding a block 3.5. The network thread took 7.7 and the WAL 5.6. Nothing was changed.
 
+The last run for release 0.4.0 shared its 4 cores with the generator, on a busy machine. It took 59 µs per write: the shards 30, history 10.4, the network thread 5.0, the WAL 4.4, and flushes and merges 4.5.
+The process read 8.2 kB per write from the device, which includes history's files and the merges after the preload; these were not counted apart. The preload's last tenth was no slower than its first.
+The shards alone thus still take nearly the whole target.
+
 ## Bulk loads
 
 A change carries its old row, so even a new key must be proved absent.
@@ -101,11 +105,29 @@ Until then a miss reads an index page and a block of every run. On a node of 10 
 **A sole replica of that size therefore answers at once, but misses the limits for that long.** Followers keep all of it in memory, so a failover loads nothing.
 
 `LargeReplicaBenchmark` with 100 million rows (20.7 GB) answered 8.1, 4.2 and 4.9 s after its three starts. Lookup p99 was 53, 93 and 71 ms in the first 8 s, and 8, 8 and 113 ms in the next, on overloaded cores.
-A second run on a less busy machine answered after 7.3, 2.9 and 3.5 s, with 17, 5.8 and 49 ms and then 12, 2.1 and 3.2 ms. So **one of three starts met the target of 10 ms;** the cause of the others was not traced.
+A second run on a less busy machine answered after 7.3, 2.9 and 3.5 s, with 17, 5.8 and 49 ms and then 12, 2.1 and 3.2 ms. So **one of three starts met the target of 10 ms.**
 A call with 100 random keys then took 1.5 ms at the median, and one with 1,000 took 11 ms. Absent keys took 0.4 and 1.3 ms, because that heap holds the base's filter; without it, each takes one read.
 
 `large-index-faults.yaml` found no violation through a kill, a pause and a wiped disk, nor in a second run that killed the receiver of a compressed copy. Neither did `index-copy.yaml`, whose 10.3 GB of rows take 3.6 GB on disk, and were copied in 64 s on overloaded nodes of two cores.
 That run preceded [compressed copies](index-compression.md#copies), and missed the latency limits before, during and after the copy.
+
+### What stands in the way of 10 ms: the interpreter
+
+A p99 of 10 ms over 20 s at 10,000 lookups/s allows 2,000 slower lookups. With 30 million rows (6.2 GB) on 4 shared cores, two restarts had a p99 of 13 and 16 ms. Their first second had 2,203 and 2,888 slow lookups, and the other 19 had 523 and 383.
+One later period of 20 s had stalls of up to 0.9 s, which were not traced.
+
+In a profile of the first 0.7 s, the shard was busy all the time, and 110 of its 162 samples were in the interpreter. The replay runs no lookup, no evaluation and no read of a block, so none of those is compiled when the first requests arrive.
+
+**Wrong guess:** that the first-tier compiler was the limit, since it waited for its one core longer than it ran. Four restarts each, in rotation:
+
+| Layout | Slow lookups in the first second | Seconds until the first lookup |
+|---|---|---|
+| Pinned from the start | 3,448; 2,384; 1,454; 4,504 | 7.0; 7.7; 8.6; 7.7 |
+| That compiler may use all cores | 2,831; 3,587; 880; 756 | 6.3; 9.3; 7.1; 7.2 |
+| Nothing pinned | 2,460; 4,243; 1,221; 2,550 | 3.7; 5.8; 4.9; 5.4 |
+
+The slow lookups are within the noise. But pinning delayed the start by nearly 3 s, so [it now begins when the node is ready](thread-scheduling.md#a-start-on-one-core).
+Synthetic requests before the first answer would compile that code, and delay a sole replica's first answer by about as long as it is now slow. They were not built. With more replicas, [leadership returns gradually](warm-up.md).
 
 ## Direct I/O
 

@@ -89,6 +89,10 @@ Three real nodes with `memory.budget=160MiB` shared 4 cores of a busy machine, a
 | Reads of the WAL ended | Not within the run | About 40 s after the outage |
 | Failed requests in the last minute | 6%, not traced | None |
 
+Two runs with the checker added a kill 5 s after an outage of 60 s, with `memory.budget=64MiB` on 2 shared cores. Neither found a violation.
+At 3,000 writes/s on 60 buckets and without the optimizing compiler, no request failed, and the lag fell from 115 to 28 s within 50 s after the outage.
+At 5,000 writes/s on 240 buckets, the three nodes got 0.8 cores together, half of it for the compiler. After the kill, writes timed out and the lag rose until the load ended, to over 159 s.
+
 Rounds of different tables do not share a pass, so thousands of small tables still read the WAL entry by entry. The fleet's run has not been repeated.
 
 ## Other bursts
