@@ -42,12 +42,12 @@ Lookups that reach the shard (misses, pages, large rows) still use its ReadIndex
 
 | Round trip | Batches | ReadIndex: p50; p99 in ms; frames per lookup | Three hops |
 |---|---|---|---|
-| 0.1 ms | 200/s of 1 key | 0.21; 0.28; 3.9 | 0.16; 0.22; 5.1 |
-| 0.1 ms | 15,000/s of 1 | 0.44; 0.72; 2.8 | 0.16; 0.22; 5.0 |
-| 0.1 ms | 6,000/s of 20 | 0.45; 0.73; 0.40 | 0.17; 0.23; 0.75 |
+| 0.1 ms | 200/s of 1 key | 0.21; 0.29; 3.9 | 0.16; 0.22; 5.1 |
+| 0.1 ms | 15,000/s of 1 | 0.44; 0.73; 2.8 | 0.16; 0.22; 5.0 |
+| 0.1 ms | 6,000/s of 20 | 0.45; 0.73; 0.40 | 0.16; 0.23; 0.74 |
 | 1 ms | 200/s of 1 | 2.01; 2.09; 3.9 | 1.51; 1.57; 5.1 |
-| 1 ms | 15,000/s of 1 | 2.33; 2.99; 2.6 | 1.51; 1.57; 5.0 |
-| 1 ms | 6,000/s of 20 | 2.34; 3.00; 0.38 | 1.52; 1.58; 0.75 |
+| 1 ms | 15,000/s of 1 | 2.34; 3.01; 2.6 | 1.51; 1.58; 5.0 |
+| 1 ms | 6,000/s of 20 | 2.34; 2.99; 0.38 | 1.52; 1.58; 0.74 |
 
 Under load, ReadIndex also waits for its next round, so three hops save more than one hop. Frames overstate the cost: a nonce shares its lookup's packet, and a request shares that of the follower's own lookups.
 
@@ -88,6 +88,8 @@ Three hops are the default: the median falls wherever a hop costs time, for abou
 ## Checks
 
 All of seeds 50,001,000 to 50,005,999 passed with the first version. They add clients that only look up keys, pause single shards, and lose, delay and repeat the terms.
+`bin/check-promises local` on three nodes, through every kind of fault that fits them, found no violation in 857,000 lookups, of which 438,000 came from a Java client with three hops.
+
 Each mutation returns a stale row in a test of `ThreeHopScenarioTest`:
 
 | Mutation | Test | Failed of 200 random seeds |
