@@ -12,6 +12,9 @@ One run each, with all checkers. The nodes and the generator shared six cores wi
 | `second-loss`, at that scale: a second node is killed 10 s after the repair may begin | **21 of 140 buckets lost their majority,** about as many as had both nodes, so the repair had saved few or none. Their 71,389 requests failed. The others kept serving, and the running checks found no violation. The final comparison needs all buckets, and did not run. A rebuild of the command also took CPU time. |
 | `workloads/reconnect.yaml`: 600 clients, twice | No failed request and no violation. **The stalls of 5.4 and 2.5 s miss the limit of 2 s.** |
 
+With three-hop lookups and a quarter of the rates, on four shared cores, `reconnect.yaml` stalled for 4.7 and 3.1 s. The suspect is the test's proxy, which runs two threads per connection.
+One run with a single-threaded proxy instead had stalls of about 3.0 and 0.7 s, but also one of 5.3 s in its warm-up, without any fault. So that machine could not decide it.
+
 The [earlier run](send-window.md#results) of the second loss failed no request. A trace of each change of voters, on `5fd7ce097` and the same six cores, explains the difference:
 
 | Seconds after `repair.delay` | 1 | 3 | 5 | 6 | 7 | 8 |

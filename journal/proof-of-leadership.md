@@ -87,7 +87,7 @@ Three hops are the default: the median falls wherever a hop costs time, for abou
 
 ## Checks
 
-All of seeds 50,001,000 to 50,005,999 passed with the first version. They add clients that only look up keys, pause single shards, and lose, delay and repeat the terms.
+All of seeds 50,001,000 to 50,005,999 passed with the first version, and 50,010,000 to 50,012,999 with the final one. They add clients that only look up keys, pause single shards, and lose, delay and repeat the terms.
 `bin/check-promises local` on three nodes, through every kind of fault that fits them, found no violation in 857,000 lookups, of which 438,000 came from a Java client with three hops.
 
 Each mutation returns a stale row in a test of `ThreeHopScenarioTest`:
