@@ -80,7 +80,7 @@ class TableHistoryTest {
     byte[] snapshot = Json.encode(history.createSnapshot());
 
     var restored = new TableHistory(Json.decode(snapshot, TableHistory.Snapshot.class));
-    assertThat(snapshot).hasSizeLessThan(450);
+    assertThat(snapshot).hasSizeLessThan(400);
     assertThat(Json.encode(restored.createSnapshot())).isEqualTo(snapshot);
     assertThat(restored.getAcceptedOffset(0)).isEqualTo(1005);
   }

@@ -153,8 +153,20 @@ public final class ErasureLoad {
   }
 
   public void stopWrites() {
+    stopWrites(() -> {});
+  }
+
+  /** Runs {@code operator} repeatedly while writes are unanswered. */
+  public void stopWrites(Runnable operator) {
     isWriting = false;
-    waitForResults();
+    cluster.pollUntil(
+        "the last writes are answered",
+        () -> {
+          if (pendingCount > 0) {
+            operator.run();
+          }
+          return pendingCount == 0;
+        });
   }
 
   /** Drops the column {@code phone}, whose values count as removed once that has returned. */

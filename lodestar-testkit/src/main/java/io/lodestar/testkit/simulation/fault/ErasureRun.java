@@ -9,12 +9,14 @@ import io.lodestar.testkit.simulation.cluster.AuditTimeout;
 import io.lodestar.testkit.simulation.cluster.ErasureLoad;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +71,8 @@ final class ErasureRun {
     try {
       people.insertRows(RandomRun.pick(random, 40, 40, 700));
       // No random draw decides this, so the earlier seeds keep their schedules.
-      if (seed >= FIRST_TRANSACTION_SEED && seed % 2 == 1) {
+      boolean hasTransactions = seed >= FIRST_TRANSACTION_SEED && seed % 2 == 1;
+      if (hasTransactions) {
         people.enableTransactions();
       }
       people.startWrites(Duration.ofMillis(RandomRun.pick(random, 50, 300, 2000)));
@@ -94,8 +97,18 @@ final class ErasureRun {
       }
       faults.stop();
       load.stop();
-      people.stopWrites();
+      // After a declared loss, the runbook has an operator resolve the transactions in doubt.
+      BooleanSupplier isResolved =
+          () ->
+              !hasTransactions
+                  || cluster.getNodes().stream().noneMatch(SimulatedNode::isRemoved)
+                  || TransactionRun.resolveDoubts(workload);
+      people.stopWrites(
+          () -> {
+            boolean unused = isResolved.getAsBoolean();
+          });
       workload.verify();
+      cluster.pollUntil("no transaction is in doubt", isResolved);
       simulation.await("the status arrives", SimulatedCluster.TIMEOUT, statusCheck);
 
       // Changes that a fault has kept from history start their retention only now.

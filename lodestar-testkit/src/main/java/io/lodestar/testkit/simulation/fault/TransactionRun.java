@@ -170,7 +170,7 @@ final class TransactionRun {
     load.stop(/* killsClients= */ true);
     cluster.pollUntil(
         "the transactions in doubt are resolved",
-        () -> resolveDoubts() && findUnfinishedBucket().isEmpty());
+        () -> resolveDoubts(workload) && findUnfinishedBucket().isEmpty());
     load.readChanges();
     publishedCuts.awaitFinalCut(load.getEvents());
     LossPlanChecker.checkRanges(load.getEvents(), plans, loss.getDestructionNanos());
@@ -198,7 +198,7 @@ final class TransactionRun {
   }
 
   /** Follows the runbook, and returns whether nothing was left to resolve. */
-  private boolean resolveDoubts() {
+  static boolean resolveDoubts(Workload workload) {
     var admin = new TransactionAdmin(getContext(workload.getAdminClient()));
     try {
       List<String> remainingIds =
@@ -261,7 +261,7 @@ final class TransactionRun {
       cluster.pollUntil(
           "every prepare is resolved, and every request has released its credit",
           () ->
-              (!hasLostNode() || resolveDoubts())
+              (!hasLostNode() || resolveDoubts(workload))
                   && findUnfinishedBucket().isEmpty()
                   && cluster.countRequestBytes() == 0);
     } catch (AssertionError e) {
