@@ -10,6 +10,8 @@ import io.lodestar.core.admin.KeyHorizonRpcs;
 import io.lodestar.core.admin.KeyHorizonRpcs.KeyHorizon;
 import io.lodestar.core.admin.KeyHorizonRpcs.KeyHorizonRequest;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads or resets the horizons of a table's idempotency keys. */
 public final class KeyHorizons {
+  /** A reset is idempotent, so a call may be repeated with each new leader. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
   private KeyHorizons() {}
 
   /**
-   * Asks the leader of each bucket once, and gives one future per bucket, in their order.
+   * Asks the leader of each bucket, and gives one future per bucket, in their order.
    *
    * @param isReset whether a horizon in the future is first lowered to the cluster time
    */
@@ -34,9 +39,40 @@ public final class KeyHorizons {
         .thenApplyAsync(
             statuses ->
                 buckets.stream()
-                    .map(bucket -> callLeader(table, statuses.get(bucket), isReset, timeout))
+                    .map(
+                        bucket ->
+                            callWithRetries(
+                                table, statuses.get(bucket), isReset, timeout, MAX_ATTEMPT_COUNT))
                     .toList(),
             table.getClient().getLoop());
+  }
+
+  private static CompletableFuture<KeyHorizon> callWithRetries(
+      TableContext table,
+      @Nullable BucketStatus status,
+      boolean isReset,
+      Duration timeout,
+      int attemptCount) {
+    return callLeader(table, status, isReset, timeout)
+        .exceptionallyCompose(
+            failure -> {
+              if (status == null
+                  || attemptCount == 1
+                  || RpcException.from(failure).getError() != RpcError.NOT_LEADER) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return new OffsetFinder(table)
+                  .findStatuses(List.of(status.bucket()), timeout)
+                  .thenComposeAsync(
+                      statuses ->
+                          callWithRetries(
+                              table,
+                              statuses.get(status.bucket()),
+                              isReset,
+                              timeout,
+                              attemptCount - 1),
+                      table.getClient().getLoop());
+            });
   }
 
   private static CompletableFuture<KeyHorizon> callLeader(
