@@ -76,6 +76,16 @@ The status stores no earlier result. Remembering the best one would keep it from
 `ErasureScenarioTest` has the scripted cases, `ErasureIT` searches the files of three real nodes, and `StoredErasureIT` erases the data of release 0.3.0.
 The simulator's seeds from 80,000,000 on add random faults, and search all files for each status that they fetch.
 
+| Seeds | Code | Failures |
+|---|---|---|
+| 560 | Before dropped columns and the status | 1: the checker expected three replicas where a drain and a lost node had left two |
+| 2,000 | With both | 0 |
+| 1,100, half of them with transactions | With the fix below | 2: the run lacked the operator who resolves transactions in doubt after a declared loss |
+| 600, likewise | With that operator | 0 |
+
+No seed lost a write, kept a value or got a false status. In an independent run on real processes that were short of CPU, with R = 4 s and D = 30 s, values were still there after 39 s, and gone after 48 s.
+Two older tests failed on the finished feature. One limits a table's state in the controller. In the other, a prepared guard on a dropped column met the new null, and made a plain write wait.
+
 The first version of the scripted tests missed four of eleven mutations: symbols that reach peers, a shared index file, a rebuilt index, and an expiry by the wall clock alone.
 The last one survived because of a bug. Expiry looks only at a bucket's oldest base. If that was committed after the changes of a base in the past, it blocked that one, which was then written again at every poll. A base in the past now lowers the ages of the earlier ones.
 
