@@ -172,6 +172,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An independent check of the promises](promise-check.md)
 - [A model-based test over random tables](model-based-test.md)
 - [Checking the promises at a million writes a second](benchmark-checker.md)
+- [Benchmarks of single components](component-benchmarks.md)
 - [The 30-minute soak](soak.md)
 - [Restoring the tests that were eased](eased-tests.md)
 - [An independent check of release 0.4.0](independent-check-0.4.0.md)

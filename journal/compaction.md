@@ -73,7 +73,7 @@ One compaction left an extrapolated 235,000 segments on 50,000 buckets, because 
 its files, and so could not see that. Results are now compacted again, 16 at a time, until their ranges are large or few (c19ed070). The test runs the real
 policy on computed counts, since 18 months have 9 million commits, and a second test compares that summary with real commits.
 
-[2 PB](../docs/reference/performance.md#metadata-at-2-pb-simulated) now take 268 segments on 4,000 buckets and 390 on 50,000. The price is that a change is written 2 to 5 times, more often the
+[2 PB](component-benchmarks.md#metadata-at-2-pb-simulated) now take 268 segments on 4,000 buckets and 390 on 50,000. The price is that a change is written 2 to 5 times, more often the
 less its bucket receives.
 
 **What the short test missed:** it planned only old days. At 547 days on 50,000 buckets, planning the newest day had not ended after about 25 minutes. The

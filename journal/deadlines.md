@@ -57,7 +57,7 @@ At five times the capacity, deadlines alone left 13% of it for writes and 9% for
 A gate now refuses a request unparsed if the pending bodies exceed what was served in a third of its timeout. It stays open while recent requests succeed, so a stalled bucket does not close it.
 Its first version looked at the last latency only. A stall at the start of a burst then admitted everything, and one run of two fell to 20%.
 
-At that load the gate misses the target of 85%; the [figures](../docs/reference/performance.md#overload-and-many-clients) have 59% to 66%. Each refusal still costs an HTTP exchange, and in a profile
+At that load the gate misses the target of 85%; the [figures](component-benchmarks.md#overload-and-many-clients) have 59% to 66%. Each refusal still costs an HTTP exchange, and in a profile
 the optimizing compiler took 46% of the node's one core during the burst.
 
 ## Retries

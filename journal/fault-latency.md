@@ -104,7 +104,7 @@ Run 2 had none. Each restarted node's two shared cores were then saturated for 2
 
 ## Steps
 
-The first attempt ran the three step workloads at once, to save time, and [all missed](../docs/reference/performance.md#steps-in-the-load). Their bursts coincide. The device's mean write time rose from 0.2 ms to between 2 and 5 ms,
+The first attempt ran the three step workloads at once, to save time, and [all missed](component-benchmarks.md#steps-in-the-load). Their bursts coincide. The device's mean write time rose from 0.2 ms to between 2 and 5 ms,
 at 140 to 480 MB/s, and the host stole up to 13% of the CPU time. Requests stalled outside the bursts too. One at a time, on `3dbc699`, with at most 0.3% stolen, all passed.
 The runs do not tell the shared device from the busy host.
 

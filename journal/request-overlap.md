@@ -16,7 +16,7 @@ All are in 43e7692b, and were measured only together.
 ## Measurements
 
 `BlobLatencyBenchmark` at b57760b0 runs `lodestar sql` against a real node and S3 service, through a proxy that delays every request. From 50 to 300 ms, its
-[five queries](../docs/reference/performance.md#queries-on-a-slow-blob-store) add 3.8 to 7.1 latencies for 25 to 784 requests.
+[five queries](component-benchmarks.md#queries-on-a-slow-blob-store) add 3.8 to 7.1 latencies for 25 to 784 requests.
 
 Timings cannot be asserted on a shared machine, so `RequestDepthTest` counts rounds of requests instead, from an empty cache, and fails above 15.
 Both tables are small. A query that reads many times its fetch budget waits for one more latency per budget.

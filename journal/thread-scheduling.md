@@ -95,7 +95,27 @@ On [60 machines](fleet-runs.md), streams and WAL syncs starved on the one unrese
 | The unreserved core (kept) | 21, 27, 15; 17, 15, 21 | 0.0; 0.0 |
 | The shards' cores too | 26, 48, 24; 28, 40, 21 | 0.5; 0.4 |
 
-So no fixed layout suits both busy shards and a fleet's idle ones, and a fleet of small machines needs `shards.pinned=false`. A node that unpins itself while its shards are mostly idle was not built.
+So no fixed layout suits both busy shards and a fleet's idle ones, and a fleet of small machines needs `shards.pinned=false`.
+
+## Unpinning beside other processes
+
+Pinning assumes that the node has its cores to itself. On the fleet, the network's tunnel and the host took a third of them, and the default failed where `shards.pinned=false` worked.
+
+| Option | Result |
+|---|---|
+| Give the unpinned threads the shards' cores while their load exceeds the shards' by 0.4 | Failed, and was not committed. It switched 18 to 25 times in a run, also because of the compiler. At 480,000 writes/s readers fell 8 s behind, against 0.8 s without it; that run also gave overdue threads less weight. |
+| Unpin all threads while other processes and the host take over 15% of the cores, until they take under 8% | Chosen. It selects the layout that the fleet has measured, by the condition that the setting's description already named. |
+
+The main job's foreign load is about 3%, and no node unpinned itself in its three runs of five minutes. **The switch has a unit test, but has not run on a fleet.** Two busy processes per node on one machine did not reproduce the fleet's failure: pinned nodes met all limits beside them at 170,000 writes/s.
+
+## The order of idle work
+
+At 480,000 writes/s the write p99 of 5 s was mostly 18 to 70 ms, but over 200 ms in one period of each run. In those periods the shards waited for their cores, behind overdue tiering.
+Linux gives all idle threads equal shares, so compactions, bases and audits, which can wait for hours, took CPU time from flushes and tiering, which cannot.
+An idle thread now pauses while another with a backlog that is higher by 0.25 is running.
+
+**Its gain by itself is not established.** The one pair of runs was on a VM that lost 1.2 and 2.6% of its CPU time, and both overloaded a shard. With the rule, overdue tiering took at most 0.2 cores instead of 0.4, and history 0.21 µs per write instead of 0.86.
+So it moves bases and compactions in time, and saves no CPU time: the five-minute runs wrote 263 bases at 360,000 writes/s, and only 118 at 410,000. A worker that is busy for 15 minutes is overdue, and no longer yields.
 
 ## A start on one core
 

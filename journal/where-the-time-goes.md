@@ -295,3 +295,53 @@ One node's shards used 1.74 cores against 1.5, so I suspect one saturated shard,
 
 **What stands in the way of 600,000.** The device stalls near 300 MB/s, and that rate would write 500. It also needs under 20 µs per write, and this takes 25.
 The largest item left is to encode each value once, and to keep it encoded in the log and the row cache, for an estimated 2 µs. Half of the network threads' time is in sends, on a loopback that charges them for the receiver too.
+
+## Three nodes, release 0.4.0
+
+Three runs of 5 minutes after 110 s of warm-up, on 20 million keys, with the settings of [the manual](../docs/reference/performance.md#the-main-job). The first two shared a VM and used ReadIndex. The third had the three-hop proof, erasure and nested types, and its VM lost 1.4 and 1.6% in the first two minutes.
+None had a violation, a failed request or an index merge. The limit is still the estimated 1.4M writes/s, so the best run is 3.9 times slower.
+
+| Writes/s | Minutes within the limits | Compacted files; bases | Shards | Network | Streams | Tiering | WAL | Index flushes | History | The rest | All, µs per write |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 360,000 | 5 | 18; 263 | 10.6 | 4.6 | 2.0 | 1.9 | 1.5 | 1.4 | 1.3 | 1.2 | 24.5 |
+| 410,000 | 0 | 14; 118 | 10.6 | 4.4 | 2.1 | 1.9 | 1.3 | 1.5 | 0.7 | 1.1 | 23.6 |
+| 380,000 | 0 | 15; 140 | 11.3 | 4.4 | 2.1 | 2.0 | 1.5 | 1.6 | 1.0 | 1.2 | 25.1 |
+
+| Mean ms | Client | Network | Queue | Round | Fsync | Peers | Apply | Confirmation | Reply |
+|---|---|---|---|---|---|---|---|---|---|
+| Typical write at 360,000 | 0.5 | 0.4 | 0.4 | 3.9 | 1.1 | 0.6 | 0.4 | | 0.4 |
+| Slowest 1% of writes at 360,000 | 0.8 | 0.8 | 1.0 | 7.0 | 8.3 | 1.3 | 1.4 | | 1.6 |
+| At 380,000 | 1.2 | 1.1 | 1.9 | 12.6 | **31.5** | 3.9 | 2.7 | | 3.1 |
+| At 410,000 | 1.3 | 1.8 | 1.8 | **50.1** | **23.4** | 2.1 | 2.5 | | 2.3 |
+| Typical lookup at 360,000; with three hops at 380,000 | 0.15; 0.17 | 0.2; 0.2 | | | | | | 0.33; 0.10 | |
+| Slowest 1% of lookups, likewise | 0.6; 1.2 | 1.3; 2.4 | | | | | | 1.0; 1.3 | |
+
+At 360,000, the three nodes computed on 2.95, 2.96 and 2.90 cores, so no machine is the tail. A node idled on 0.9 and waited for the disk on 0.1. The disk took 296 MB/s, and 312 and 332 in the runs that missed.
+
+**Why the last were last.** They waited for fsyncs in the device's stalls, and at 410,000 also for their round. The run at 360,000 is 3% above one that had missed two minutes by under 1 ms on another VM, so its pass shows no gain of the code.
+
+### Why an overloaded cluster does not recover
+
+I had suspected that a saturated shard does extra work, for its queue or for retries. **That guess was wrong:** with all shards saturated on a busy machine, they took 9.9 µs per write, and their profile had no new function.
+Two runs at 470,000 writes/s on a VM that lost 2.6 and 1.2% showed one shard at 96 to 99% of its core for the whole run, and the other five at 60 to 79%. They carried 419,000 and 393,000 writes/s, and 9 and 6 million requests timed out.
+The clients' buffers fill with that shard's writes, so it sets the rate of all. Probably the host slowed that one core, on which the shard is pinned; I did not record the stolen time by core. A quiet VM carried 480,000 for 75 s, with all shards near 80%.
+Moving a shard off a slow core was not built.
+
+### Against release 0.3.0
+
+Alternating runs of 15 s after 40 s of warm-up, at 300,000 writes/s on 4 million keys, on tmpfs, with the final scan and lookups off. The new build had the shard cycle, but not yet the three-hop proof.
+
+| | 0.3.0 | New |
+|---|---|---|
+| CPU µs per write | 22.5, 22.2, 22.0 | **23.5, 29.3, 26.2**, of which the compiler took 2.9 to 4.1 |
+| Write p99, ms | 13.8, 13.4, 13.8 | 11.6, 14.3, 12.3 |
+| Lookup p99, ms | 1.8, 1.7, 1.8 | 1.4, 2.5, 1.5 |
+
+So the new release takes more CPU time where the disk is no limit, since 0.3.0 compresses nothing. Its higher rate comes from writing half the bytes, and from lookups that no longer wait for the shards.
+
+### What stands in the way
+
+600,000 writes/s would put 490 MB/s on a disk that stalls near 300, and would need 14.7 of the 12 cores. The profile is flat. The largest item is still to keep values encoded in the log and the row cache, for an estimated 2 µs.
+In `fleet-node`, the network threads take 28 µs of the 76 per write, over half of it in sends, at two packets per write. Fewer packets would need longer waits in the clients and for results.
+
+Runs of an idle cluster, on both releases, and of `disk.yaml` exceeded my time limits in their final comparison, and left no report.
