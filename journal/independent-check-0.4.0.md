@@ -91,6 +91,48 @@ Only the mixed load's checker has been shown to fail on falsified records. The o
 Both failures were errors of the tests, which [have been corrected](eased-tests.md). Two further observations: a graceful stop on a full disk waits until its timeout, and then leaves the recovery to the WAL. And `/ready` fails for a moment whenever a table is created.
 The 90 reproductions were not repeated.
 
+## A third check, before the release
+
+A third tester (a model) that wrote none of the product used the same harness, with new loads for cuts, declared losses and erasure. It had six cores of an overloaded machine, so the loads are small.
+
+### What covers each promise
+
+The promises are those of the [guarantees](../docs/concepts/guarantees.md). The promise check only added columns, so it [gained a table](promise-check.md) with every other schema change, a nested column and erasure.
+
+| Promise | In the promise check | Checked elsewhere |
+|---|---|---|
+| P1 to P6, a client's order, unknown outcomes, idempotency keys | Yes | The mixed load adds power losses. |
+| P7, and P8 for requested cuts | Yes | |
+| Whole transactions in Spark, Python and restores | No | The cut load below; the second check |
+| Positions, reads by time, drops, late calls, row expiry, wrong clocks | Yes, but no position of a lost epoch | The mixed load with a lost majority |
+| Schema changes and nested values | Yes, now | |
+| Kafka: order, no gap and no duplicate | Yes, without groups | The Kafka load has a group. |
+| Erasure loses nothing | Yes, now | |
+| Erased values leave all files | No | The erasure load below |
+| Flink, permissions, and the catalog's refusal of a lag | No | The first check, and the tests. This tester did not repeat them. |
+
+### Results
+
+| Promise | Load and particular faults | Commits | Result |
+|---|---|---|---|
+| Spark and Python see whole transactions | Transfers between three tables whose sum is zero, with new tables that get their first transactions; kills, pauses, partitions, power losses and blob outages | `8f9b22f2f`, `6e88cf70c`, `c3334a6b9` | 120 reads of Python and 23 queries of Spark in eight shapes held. **Broken by `cache()`, and fixed:** a later query combined the cached table with a newer cut of the others. It is now refused. |
+| The plan of a declared loss lists every remaining part of a split transaction | Five nodes; a replica lags while the two others are lost | `fe057ae7f` | Held, for 320 acknowledged transactions that were split. In three runs on two cores, the ranges started at offset 0, which is safe but lists everything. That was not traced; a timeout of the cut's read would explain it. |
+| An old build is refused after a finalization | Its own disk, an older copy, an empty disk, a new node, and all nodes at once | `8f9b22f2f` | Held. Each exited with 2, and the new build then had every row. |
+| A slow node's leaders are spread evenly | One of five idle nodes paused for 0.4 s in every 1.5 s | `fe057ae7f` | Held. After 13 s the others led 14 to 16 of 60 buckets each. It stayed at 0 while another node was killed, and had its 12 again 23 s after the pauses. |
+| Erasure loses no row, leaves no value, and `erased_before` is true | Random keys and values, also nested, in transactions and in a dropped column. An independent search of all files had to find every live value. Kills, power losses, wiped and older disks, drains and blob outages. | `5fd7ce097`, `4ea6637f5`, `c3334a6b9` | Held in three runs; a fourth could not decode MinIO's files. With a deadline of 34 s and starved nodes, one run still had values after 39 s, and none after 48 s. |
+| Three-hop lookups are linearizable; tiering catches up | Mixed load with 537,000 lookups, beside an erased table; partitions, pauses, power losses, blob outages and wiped indexes. One run had the Kafka load. | `4ea6637f5`, `fe057ae7f` | Held |
+| Nested values are equal in every interface | Extreme values and names through lookups, changes, history, SQL, Python, and imports of CSV, JSON and Parquet | `6e88cf70c` | Held |
+| A nested value within the limits harms no node | 24 concurrent HTTP lookups of a cell of 130 kB, whose JSON had 32 MB | `5fd7ce097` | **Broken, fixed.** The node ran out of heap. With the new limits, 60 such lookups passed. |
+
+| Run | Commit | Result |
+|---|---|---|
+| Promise check, seed 7001, 4 nodes, all faults, 332,000 write attempts | `882fb0ced` | **One violation: the Kafka follower was stopped after a declared loss that lost nothing.** A gateway was killed within 0.4 s of the loss's start, and the other proved every term that it knew. That fits the [known gap](kafka-gateway.md#a-declared-loss-that-lost-nothing), but is not proven. No write was lost, no answer was wrong, and the highest lag was 29 s. |
+| 1,200 seeds of transactions from 43,000,000, and 300 from 37,000,300 | `a22a08865` | All pass |
+| 500 seeds of erasure from 80,700,000, and 500 of three-hop lookups from 53,000,000 | `fe057ae7f` | All pass |
+| 1,500 seeds of transactions from 44,000,000 | `fe057ae7f` | **Seed 44,001,427 fails, also on `882fb0ced`.** Two of three clocks were an hour behind, and a later restore as of a time was refused, because its cut "has changes after the requested time". The cut probably got its time from those clocks. The test is unchanged. |
+
+The [reproductions](bug-outcomes.md#the-90-reproductions), the [soaks](soak.md#a-run-of-5fd7ce097-which-did-not-pass) and the [weaker tests](eased-tests.md#the-tests-that-were-still-weaker) have their own records.
+
 ## The 90 reproductions of earlier bugs
 
 They ran on `9b801fff`. All harnesses first got the documented step `cluster init`, and four clients got timed keys. Then 79 passed, and no other showed a regression:
