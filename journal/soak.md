@@ -141,3 +141,19 @@ Memory, descriptors and the data directories levelled off, and two nodes ran thr
 
 **In minutes 20 and 21, 39,597 requests timed out,** and the slowest took 46 s. The tester ran other fault tests on the same six cores, and the heaviest ran in just those minutes. That was a mistake, and is the probable cause.
 **The final comparison then failed with an error,** as in the overloaded run above: the retention had removed the changes around a write with an unknown outcome. The benchmark deleted the data, so no `audit` followed.
+
+## The same workload on `fe057ae7f`
+
+The tester repeated it unchanged, and ran nothing else on its six cores. The machine was still overloaded. There was no violation, failed request or unchecked result, and 600 replicas compared equal.
+The longest stall was 12.7 s and the write p99 4.7 s. The generator was saturated, so the report's `limits_met` is false, and the latencies are no measurement.
+
+| Highest value on any server | Minutes 0 to 10 | 10 to 20 | 20 to 30 |
+|---|---|---|---|
+| Resident memory, GiB | 2.81 | 2.82 | 2.83 |
+| Threads | 80 | 77 | 77 |
+| Descriptors | 2,786 | 2,828 | 392 |
+| Data directory, GiB | 1.5 | 1.9 | 1.8 |
+| Blob store, GiB | 2.8 | 2.9 | 2.7 |
+| History lag, s | 75 | 67 | 63 |
+
+**Descriptors had peaks that the first run lacked:** 112 samples of 5 s exceeded 600, on node 2, from second 430 to 985. They fell again, and their cause was not traced.
