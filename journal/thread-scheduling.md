@@ -106,7 +106,7 @@ Pinning assumes that the node has its cores to itself. On the fleet, the network
 | Give the unpinned threads the shards' cores while their load exceeds the shards' by 0.4 | Failed, and was not committed. It switched 18 to 25 times in a run, also because of the compiler. At 480,000 writes/s readers fell 8 s behind, against 0.8 s without it; that run also gave overdue threads less weight. |
 | Unpin all threads while other processes and the host take over 15% of the cores, until they take under 8% | Chosen. It selects the layout that the fleet has measured, by the condition that the setting's description already named. |
 
-The main job's foreign load is about 3%, and no node unpinned itself in its three runs of five minutes. **The switch has a unit test, but has not run on a fleet.** Two busy processes per node on one machine did not reproduce the fleet's failure: pinned nodes met all limits beside them at 170,000 writes/s.
+The main job's foreign load is about 3%, and no node unpinned itself in three runs of five minutes; in a fourth, on a noisy host, nodes did so three times. **The switch has a unit test, but has not run on a fleet.** Two busy processes per node on one machine did not reproduce the fleet's failure: pinned nodes met all limits beside them at 170,000 writes/s.
 
 ## The order of idle work
 

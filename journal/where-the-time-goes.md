@@ -320,6 +320,9 @@ At 360,000, the three nodes computed on 2.95, 2.96 and 2.90 cores, so no machine
 
 **Why the last were last.** They waited for fsyncs in the device's stalls, and at 410,000 also for their round. The run at 360,000 is 3% above one that had missed two minutes by under 1 ms on another VM, so its pass shows no gain of the code.
 
+**The finished code missed the limits at 350,000,** on a VM that lost 3.2 and 3.8% in two minutes, and under 0.7% in the others. Those three had a write p99 of 21.4, 23.6 and 23.2 ms. A write took 26.6 µs.
+Streams and tiering took 8% more than at 360,000, which I take for the VM, but the shards took 13% more and the flushes 21%. No alternating runs separate the VM from the new features. Nodes unpinned themselves three times in that run.
+
 ### Why an overloaded cluster does not recover
 
 I had suspected that a saturated shard does extra work, for its queue or for retries. **That guess was wrong:** with all shards saturated on a busy machine, they took 9.9 µs per write, and their profile had no new function.
