@@ -156,4 +156,5 @@ The longest stall was 12.7 s and the write p99 4.7 s. The generator was saturate
 | Blob store, GiB | 2.8 | 2.9 | 2.7 |
 | History lag, s | 75 | 67 | 63 |
 
-**Descriptors had peaks that the first run lacked:** 112 samples of 5 s exceeded 600, on node 2, from second 430 to 985. They rose within 25 s while the wiped node 1 was rebuilt, stayed level for nine minutes, and then fell at once. The cause was not traced.
+**Descriptors had peaks that the first run lacked:** 112 samples of 5 s exceeded 600, on node 2, from second 430 to 985. They rose within 25 s while that node was rebuilt after its wipe, stayed level for nine minutes, and then fell at once. The cause was not traced.
+After a restart, `audit` found no difference in either table.

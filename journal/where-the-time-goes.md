@@ -323,6 +323,9 @@ At 360,000, the three nodes computed on 2.95, 2.96 and 2.90 cores, so no machine
 **The finished code missed the limits at 350,000,** on a VM that lost 3.2 and 3.8% in two minutes, and under 0.7% in the others. Those three had a write p99 of 21.4, 23.6 and 23.2 ms. A write took 26.6 µs.
 Streams and tiering took 8% more than at 360,000, which I take for the VM, but the shards took 13% more and the flushes 21%. No alternating runs separate the VM from the new features. Nodes unpinned themselves three times in that run.
 
+**It met them at 320,000** in all five minutes, on a quiet VM, with 14 compacted files and 241 bases. A write took 25.5 µs: shards 11.3, network 4.5, streams 2.1, tiering 1.9, WAL 1.6, flushes 1.5, history 1.3 and the rest 1.3.
+The nodes computed on 2.8, 2.7 and 2.7 cores, and the disk took 268 MB/s. The typical write took 7.3 ms; the slowest 1% waited 13.7 ms for their fsync and 5.9 ms for their round.
+
 ### Why an overloaded cluster does not recover
 
 I had suspected that a saturated shard does extra work, for its queue or for retries. **That guess was wrong:** with all shards saturated on a busy machine, they took 9.9 µs per write, and their profile had no new function.
